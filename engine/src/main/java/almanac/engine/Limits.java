@@ -1,0 +1,20 @@
+package almanac.engine;
+
+/** The most that one request may hold. */
+public final class Limits {
+    public static final int KEY_BYTES = 2 << 10;
+    /** Counts the key and the values. */
+    public static final int ROW_BYTES = 1 << 20;
+
+    public static final int COLUMNS = 500;
+    public static final int COLUMN_NAME_BYTES = 1 << 10;
+    public static final int KEYS_PER_LOOKUP = 10_000;
+    public static final int EDITS_PER_BATCH = 10_000;
+    public static final int JSON_BYTES = 16 << 20;
+    public static final int IDEMPOTENCY_KEY_CHARS = 255;
+    public static final long UPLOAD_BYTES = 100L << 30;
+    public static final long UPLOAD_ROWS = 2_000_000_000L;
+    public static final int UPLOAD_PARTS = 10_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,5 @@
+/** What Almanac does, written against the ports in {@code almanac.engine.port}. */
+@NullMarked
+package almanac.engine;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,51 @@
+package almanac.engine.port;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Immutable named objects, narrow enough for S3 to stand behind it. Names match {@code [a-z0-9][a-z0-9/-]*} and have at
+ * most 128 characters. An object has at most 1 GiB.
+ *
+ * <p>Futures fail with {@code AlmanacException} ({@code UNAVAILABLE} or {@code STORAGE_FULL}), or with {@link
+ * MissingObjectException}. Nobody changes an array after handing it over.
+ */
+public interface ObjectStore {
+    /** Work in the {@code PROMPT} lane never waits behind {@code BULK} work. */
+    enum Lane {
+        PROMPT,
+        BULK
+    }
+
+    record Listed(String name, long length) {}
+
+    /** Takes consecutive pieces of an object. It may block, and must not keep the buffer. */
+    interface Sink {
+        void accept(long position, ByteBuffer piece);
+    }
+
+    /**
+     * Completes once the object survives the loss of any one machine, and a power cut of all. After a failure the
+     * object may or may not exist. If the name is taken, either content may stay, and is then just as durable.
+     */
+    CompletableFuture<Void> put(String name, byte[] content, Lane lane);
+
+    /** Exactly the bytes that were put, never corrupt ones. Small gets made close together may travel as one. */
+    CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane);
+
+    /** Reads a whole object in the bulk lane. After a replica fails, the sink may see a position again. */
+    CompletableFuture<Void> stream(String name, long length, Sink sink);
+
+    /**
+     * Up to {@code limit} objects with the prefix whose names sort after {@code after}, in order; none at the end. It
+     * omits no object that was put before the call and not deleted. It may show failed puts and deleted objects.
+     */
+    CompletableFuture<List<Listed>> list(String prefix, String after, int limit);
+
+    /** Missing objects are no error. A replica that was away may bring an object back, to be deleted again. */
+    CompletableFuture<Void> delete(List<String> names);
+
+    /** False when the disks are so full that what is left should be kept for edits. Answers from recent knowledge. */
+    boolean hasRoomForUploads();
+}

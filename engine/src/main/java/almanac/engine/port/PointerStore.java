@@ -1,0 +1,57 @@
+package almanac.engine.port;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A linearizable compare-and-swap map. Each applied swap raises the store's <em>revision</em> by one, and that revision
+ * becomes the <em>generation</em> of every key that it writes. An absent key has generation 0.
+ */
+public interface PointerStore {
+    record Condition(String key, long generation) {}
+
+    /** A null value deletes the key. */
+    record Update(String key, byte @Nullable [] value) {}
+
+    /** Applies all its updates if all its conditions hold, and otherwise none. */
+    record Swap(List<Condition> conditions, List<Update> updates) {}
+
+    /** The outcome of one swap. */
+    sealed interface SwapResult {
+        record Applied(long revision) implements SwapResult {}
+
+        /**
+         * A condition failed when the store was at {@code revision}. The port may resend, so it can be this very swap
+         * that moved the generation: read before deciding that it never landed.
+         */
+        record Conflict(long revision) implements SwapResult {}
+
+        /** The swap may have landed, and may still land: fence it before deciding. */
+        record Unknown(String cause) implements SwapResult {}
+    }
+
+    /** A null value is a deletion. */
+    record Change(String key, long generation, byte @Nullable [] value) {}
+
+    /**
+     * What takes a reader to exactly the map at {@code revision}, in order. If {@code complete}, the changes are the
+     * whole map, and keys that they don't name are gone.
+     */
+    record Changes(long revision, boolean complete, List<Change> changes) {}
+
+    /** Sends the swaps as one log entry. Each succeeds or fails alone, in order. The future never fails. */
+    CompletableFuture<List<SwapResult>> swap(List<Swap> swaps);
+
+    /**
+     * The revision at some moment between the call and its completion, found by an entry through the log. Fails with
+     * {@code UNAVAILABLE}.
+     */
+    CompletableFuture<Long> barrier();
+
+    /**
+     * Committed changes after a revision, as soon as there are any, or none after a short wait. The revision of the
+     * answer is never below the one given. Fails with {@code UNAVAILABLE}.
+     */
+    CompletableFuture<Changes> changesAfter(long revision);
+}

@@ -1,0 +1,48 @@
+package almanac.engine.port;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Runs a node's engine code as tasks. <b>Only one task runs at a time</b>, and it gives way only inside {@link #await},
+ * so tasks share state without locks and read top to bottom. Callbacks on futures run on any thread, and so may touch
+ * no such state.
+ */
+public interface Scheduler {
+    /** Starts a task. Any thread may call this. */
+    <T> CompletableFuture<T> spawn(Supplier<T> task);
+
+    /** Lets other tasks run until the future is done, then returns its value or throws its exception. Tasks only. */
+    <T> T await(CompletableFuture<T> future);
+
+    /** Runs heavy work on other threads. The work touches only immutable data, or data handed over to it. */
+    <T> CompletableFuture<T> compute(Supplier<T> work);
+
+    /** Completes after the delay. Cancelling it frees the timer. */
+    CompletableFuture<Void> timer(long millis);
+
+    /** A clock that never jumps. Its zero means nothing. */
+    long monotonicMillis();
+
+    /** The time of day, for people to read. Nothing is decided by it. */
+    long wallMillis();
+
+    long random();
+
+    /** Starts a task that nobody waits for, and logs its failure. */
+    void start(String name, Runnable task);
+
+    default void sleep(long millis) {
+        await(timer(millis));
+    }
+
+    /** Waits for the future, but no longer than {@code millis}. Returns whether it is done. */
+    default boolean awaitDone(CompletableFuture<?> future, long millis) {
+        if (!future.isDone()) {
+            CompletableFuture<Void> timer = timer(millis);
+            await(CompletableFuture.anyOf(future.handle((_, _) -> true), timer));
+            timer.cancel(false);
+        }
+        return future.isDone();
+    }
+}

@@ -1,0 +1,67 @@
+package almanac.format;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * A table's columns in its own order and spelling, one of which is the key. A stored row holds the <em>cells</em>: the
+ * other columns in this order, each as a varint length and UTF-8 bytes.
+ */
+public record Schema(List<String> columns, int keyIndex) {
+    public Schema {
+        columns = List.copyOf(columns);
+        Objects.checkIndex(keyIndex, columns.size());
+    }
+
+    /** The form in which column names compare: letter case and surrounding spaces don't matter. */
+    public static String fold(String column) {
+        return column.strip().toLowerCase(Locale.ROOT);
+    }
+
+    /** The position of a name among {@code columns}, compared by {@link #fold}, or -1. */
+    public static int indexOf(List<String> columns, String name) {
+        int exact = columns.indexOf(name);
+        if (exact >= 0) {
+            return exact;
+        }
+        String folded = fold(name);
+        for (int index = 0; index < columns.size(); index++) {
+            if (fold(columns.get(index)).equals(folded)) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    public String key() {
+        return columns.get(keyIndex);
+    }
+
+    public int cellCount() {
+        return columns.size() - 1;
+    }
+
+    /** The names of the cells, in stored order. */
+    public List<String> cellNames() {
+        List<String> names = new ArrayList<>(columns);
+        names.remove(keyIndex);
+        return names;
+    }
+
+    /** The value of every column, in order. */
+    public List<String> row(String key, List<String> cells) {
+        List<String> row = new ArrayList<>(cells);
+        row.add(keyIndex, key);
+        return row;
+    }
+
+    void encode(Encoder out) {
+        out.list(columns, (column, to) -> to.text(column)).number(keyIndex);
+    }
+
+    static Schema decode(Decoder in) {
+        return new Schema(in.list(Decoder::text), in.count());
+    }
+}

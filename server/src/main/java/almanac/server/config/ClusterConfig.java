@@ -1,0 +1,119 @@
+package almanac.server.config;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.Role;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A cluster's folder: cluster.json, the admin's token, and the secret with which nodes authenticate to each other.
+ * {@code settings} overrides defaults by name, such as {@code history_seconds}.
+ */
+public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, String> settings) {
+    public static final String FILE = "cluster.json";
+    private static final String ADMIN_TOKEN = "admin.token";
+    private static final String SECRET = "cluster.secret";
+    private static final int FORMAT_VERSION = 1;
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .changeDefaultPropertyInclusion(include -> include.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    private record Stored(
+            @Nullable Integer format,
+            List<NodeConfig> nodes,
+            @Nullable Map<String, String> settings) {}
+
+    public static ClusterConfig read(Path file) {
+        Stored stored = JSON.readValue(file, Stored.class);
+        if (stored.format() != null && stored.format() != FORMAT_VERSION) {
+            throw new IllegalArgumentException(file + " has format " + stored.format() + "; use a newer release");
+        }
+        Path folder = requireNonNull(file.toAbsolutePath().getParent());
+        return new ClusterConfig(folder, stored.nodes(), Objects.requireNonNullElse(stored.settings(), Map.of()));
+    }
+
+    /** Writes cluster.json, and makes the token and the secret if there are none. */
+    public void write() throws IOException {
+        Files.createDirectories(folder);
+        createSecret(folder.resolve(ADMIN_TOKEN));
+        createSecret(folder.resolve(SECRET));
+        Path draft = folder.resolve(FILE + ".new");
+        writeSynced(draft, JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, settings)));
+        Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    public NodeConfig node(String id) {
+        return nodes.stream()
+                .filter(node -> node.id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no node '" + id + "' in " + folder.resolve(FILE)));
+    }
+
+    public List<NodeConfig> with(Role role) {
+        return nodes.stream().filter(node -> node.has(role)).toList();
+    }
+
+    /** The folder that holds all of a node's state. Each role keeps its own in a subfolder. */
+    public Path folderOf(NodeConfig node) {
+        return folder.resolve(node.dir());
+    }
+
+    public long setting(String name, long otherwise) {
+        String value = settings.get(name);
+        return value == null ? otherwise : Long.parseLong(value);
+    }
+
+    public String adminToken() {
+        return readSecret(ADMIN_TOKEN);
+    }
+
+    public String secret() {
+        return readSecret(SECRET);
+    }
+
+    private String readSecret(String name) {
+        try {
+            return Files.readString(folder.resolve(name)).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void createSecret(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            byte[] secret = new byte[24];
+            new SecureRandom().nextBytes(secret);
+            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            writeSynced(file, HexFormat.of().formatHex(secret));
+        }
+    }
+
+    private static void writeSynced(Path file, String text) throws IOException {
+        Files.writeString(
+                file,
+                text + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.SYNC);
+    }
+}
