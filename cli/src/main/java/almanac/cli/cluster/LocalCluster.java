@@ -1,0 +1,222 @@
+package almanac.cli.cluster;
+
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A cluster on this machine, one process a node. The processes outlive this one. Failures that an operator can mend are
+ * {@link ClusterException}s.
+ */
+public final class LocalCluster {
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int HEALTH_TIMEOUT_MILLIS = 2000;
+
+    private final ClusterConfig config;
+
+    /** Processes started here, which are known even before they have claimed their folders. */
+    private final Map<String, Process> started = new ConcurrentHashMap<>();
+
+    private LocalCluster(ClusterConfig config) {
+        this.config = config;
+    }
+
+    public static boolean exists(Path dir) {
+        return Files.exists(dir.resolve(ClusterConfig.FILE));
+    }
+
+    /** Makes a new cluster's files, and starts nothing. */
+    public static LocalCluster create(Path dir, Layout layout) throws IOException {
+        if (exists(dir)) {
+            throw new ClusterException(dir + " already holds a cluster; choose another folder");
+        }
+        ClusterConfig config = new ClusterConfig(dir.toAbsolutePath().normalize(), layout.nodes(), layout.settings());
+        for (NodeConfig node : config.nodes()) {
+            Ports.requireFree(node);
+            if (Files.exists(config.folderOf(node))) {
+                throw new ClusterException(config.folderOf(node) + " is left from another cluster. Bring back its "
+                        + ClusterConfig.FILE + ", remove it, or choose another folder");
+            }
+        }
+        config.write();
+        return new LocalCluster(config);
+    }
+
+    public static LocalCluster open(Path dir) {
+        if (!exists(dir)) {
+            throw new ClusterException("there is no cluster in " + dir + "; name its folder with --dir");
+        }
+        return new LocalCluster(
+                ClusterConfig.read(dir.toAbsolutePath().normalize().resolve(ClusterConfig.FILE)));
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    /** Starts the nodes that are not running, waits until all are ready, and returns how many it started. */
+    public int up() throws IOException, InterruptedException {
+        try (FileChannel turn = FileChannel.open(
+                config.folder().resolve("up.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            turn.lock();
+            List<NodeConfig> stopped = new ArrayList<>();
+            for (NodeConfig node : config.nodes()) {
+                if (process(node).isEmpty()) {
+                    Ports.requireFree(node);
+                    stopped.add(node);
+                }
+            }
+            for (NodeConfig node : stopped) {
+                launch(node);
+            }
+            awaitReady(config.nodes());
+            return stopped.size();
+        }
+    }
+
+    /** Stops every node, by force if it takes long, and returns how many were running. The data stays. */
+    public int down() throws IOException, InterruptedException {
+        int running = 0;
+        for (NodeConfig node : config.nodes()) {
+            Optional<ProcessHandle> process = process(node);
+            process.ifPresent(ProcessHandle::destroy);
+            running += process.isPresent() ? 1 : 0;
+        }
+        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+        for (NodeConfig node : config.nodes()) {
+            if (!awaitExit(node, deadlineNanos)) {
+                kill(node.id());
+            }
+            Files.deleteIfExists(config.folderOf(node).resolve("pid"));
+        }
+        return running;
+    }
+
+    /** Starts one node unless it is running, and waits until it is ready. If it needs others too, use {@link #up}. */
+    public void start(String id) throws IOException, InterruptedException {
+        NodeConfig node = config.node(id);
+        if (process(node).isEmpty()) {
+            launch(node);
+        }
+        awaitReady(List.of(node));
+    }
+
+    /** Ends one node with SIGKILL, as a crash would, and waits until it is gone. */
+    public void kill(String id) throws IOException, InterruptedException {
+        NodeConfig node = config.node(id);
+        process(node).ifPresent(ProcessHandle::destroyForcibly);
+        if (!awaitExit(node, System.nanoTime() + KILL_TIMEOUT.toNanos())) {
+            throw new ClusterException(id + " is still running after SIGKILL; look for a stuck disk");
+        }
+    }
+
+    /** The node's process, if it is running. */
+    public Optional<ProcessHandle> process(String id) throws IOException {
+        return process(config.node(id));
+    }
+
+    private Optional<ProcessHandle> process(NodeConfig node) throws IOException {
+        Process child = started.get(node.id());
+        if (child != null && child.isAlive()) {
+            return Optional.of(child.toHandle());
+        }
+        return NodeFolder.of(config, node).owner().stream().boxed().findFirst().flatMap(ProcessHandle::of);
+    }
+
+    private void launch(NodeConfig node) throws IOException {
+        // In a session of its own, the node gets no signal from the terminal.
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        command.addAll(NodeLaunch.onThisMachine().command(config, node));
+        Process process = new ProcessBuilder(command)
+                .directory(config.folder().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(
+                        NodeFolder.of(config, node).prepareLog().toFile()))
+                .redirectErrorStream(true)
+                .start();
+        started.put(node.id(), process);
+    }
+
+    private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        List<NodeConfig> waiting = new ArrayList<>(nodes);
+        while (true) {
+            // A node that was ready may die too, and be the reason that others never are.
+            for (NodeConfig node : nodes) {
+                requireRunning(node);
+            }
+            while (!waiting.isEmpty() && isReady(waiting.getFirst())) {
+                waiting.removeFirst();
+            }
+            if (waiting.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                NodeConfig first = waiting.getFirst();
+                waiting.removeIf(LocalCluster::isReady);
+                throw new ClusterException("still not ready after %d s, and left running: %s. %s"
+                        .formatted(
+                                READY_TIMEOUT.toSeconds(),
+                                String.join(
+                                        ", ",
+                                        waiting.stream().map(NodeConfig::id).toList()),
+                                NodeFolder.of(config, first).logTail()));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private void requireRunning(NodeConfig node) throws IOException {
+        if (process(node).isEmpty()) {
+            Process child = started.get(node.id());
+            throw new ClusterException("%s stopped%s while the cluster was starting. %s"
+                    .formatted(
+                            node.id(),
+                            child == null ? "" : " with exit code " + child.exitValue(),
+                            NodeFolder.of(config, node).logTail()));
+        }
+    }
+
+    private static boolean isReady(NodeConfig node) {
+        try {
+            HttpURLConnection health =
+                    (HttpURLConnection) node.url().resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
+            health.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+            health.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+            try {
+                return health.getResponseCode() == HttpURLConnection.HTTP_OK;
+            } finally {
+                health.disconnect();
+            }
+        } catch (IOException notListeningYet) {
+            return false;
+        }
+    }
+
+    private boolean awaitExit(NodeConfig node, long deadlineNanos) throws IOException, InterruptedException {
+        while (process(node).isPresent()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return true;
+    }
+}

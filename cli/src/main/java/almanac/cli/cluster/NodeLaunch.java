@@ -1,0 +1,103 @@
+package almanac.cli.cluster;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The one place that decides a node's command line: its JVM's options, by role and by the size of the machine. */
+public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> environment) {
+    private static final List<String> EVERY_NODE = List.of(
+            // The engine's tasks are virtual threads that rely on sharing one carrier.
+            "-Djdk.virtualThreadScheduler.parallelism=1",
+            "-Djdk.virtualThreadScheduler.maxPoolSize=1",
+            "-XX:+ExitOnOutOfMemoryError",
+            // The counters' mapped file can stall a safepoint for as long as a busy disk takes to write it back.
+            "-XX:+PerfDisableSharedMem",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow");
+
+    public static NodeLaunch onThisMachine() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return new NodeLaunch(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, System.getenv());
+    }
+
+    /** Each program in the command replaces itself with the next, so the process id is the JVM's. */
+    public List<String> command(ClusterConfig cluster, NodeConfig node) {
+        List<String> command = new ArrayList<>();
+        if (onlyBuilds(node)) {
+            command.addAll(List.of("nice", "-n", "10"));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(jvmOptions(cluster, node));
+        command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
+        command.add(
+                cluster.folder().resolve(ClusterConfig.FILE).toAbsolutePath().toString());
+        command.add(node.id());
+        return command;
+    }
+
+    List<String> jvmOptions(ClusterConfig cluster, NodeConfig node) {
+        long neighbours = cluster.nodes().stream()
+                .filter(other -> other.host().equals(node.host()))
+                .count();
+        List<String> added = addedOptions(node);
+        List<String> options = new ArrayList<>(EVERY_NODE);
+        long heapMegabytes = heapMegabytes(node, neighbours);
+        options.add("-Xmx" + heapMegabytes + "m");
+        options.add("-XX:MaxDirectMemorySize=" + Math.max(heapMegabytes, 1024) + "m");
+        options.add("-XX:ErrorFile=" + cluster.folderOf(node).toAbsolutePath().resolve("crash-%p.log"));
+        // The JVM refuses two collectors, so the operator's choice has to displace ours.
+        if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+            options.addAll(collector(node, cores <= 4 && neighbours > cores));
+        }
+        options.addAll(added);
+        return options;
+    }
+
+    /** Copies live in the page cache, so heaps leave most of the memory to it. */
+    private long heapMegabytes(NodeConfig node, long neighbours) {
+        return node.has(Role.BUILD)
+                ? Math.clamp(memoryMegabytes / 4, 512, 32 << 10)
+                : Math.clamp(memoryMegabytes / Math.max(4, 2 * neighbours), 256, 8 << 10);
+    }
+
+    private static List<String> collector(NodeConfig node, boolean crowded) {
+        if (crowded) {
+            // With more nodes than cores, a concurrent collector's threads would only take turns with the work.
+            return List.of("-XX:+UseSerialGC", "-Xms48m");
+        }
+        return onlyBuilds(node)
+                ? List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages")
+                : List.of("-XX:+UseZGC");
+    }
+
+    private List<String> addedOptions(NodeConfig node) {
+        StringBuilder text = new StringBuilder(environment.getOrDefault("ALMANAC_JAVA_OPTIONS", ""));
+        for (Role role : node.roles()) {
+            text.append(' ').append(environment.getOrDefault("ALMANAC_" + role.name() + "_JAVA_OPTIONS", ""));
+        }
+        return Arrays.stream(text.toString().split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .toList();
+    }
+
+    /** Edits and lookups wait on every other role, so a node that has one of them is tuned for latency. */
+    private static boolean onlyBuilds(NodeConfig node) {
+        return node.roles().equals(List.of(Role.BUILD));
+    }
+
+    private static String absoluteClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

@@ -1,0 +1,50 @@
+package almanac.cli.cluster;
+
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import java.io.Closeable;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's process, as {@link NodeLaunch} starts it. Its arguments are the path of cluster.json and the node's id. */
+public final class NodeMain {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
+    private NodeMain() {}
+
+    public static void main(String[] arguments) {
+        try {
+            ClusterConfig cluster = ClusterConfig.read(Path.of(arguments[0]));
+            run(cluster, cluster.node(arguments[1]));
+        } catch (ClusterException e) {
+            System.err.println("almanac: " + e.getMessage());
+        } catch (Throwable e) {
+            LOG.error("The node could not start", e);
+        }
+        // Threads of a half-started node must not keep the process alive.
+        Runtime.getRuntime().halt(1);
+    }
+
+    private static void run(ClusterConfig cluster, NodeConfig node) throws Exception {
+        try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
+            Ports.requireFree(node);
+            AutoCloseable running = start(cluster, node);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));
+            new CountDownLatch(1).await();
+        }
+    }
+
+    private static AutoCloseable start(ClusterConfig cluster, NodeConfig node) {
+        throw new ClusterException("this build has no server to run as " + node.id() + " of " + cluster.folder());
+    }
+
+    private static void close(AutoCloseable running) {
+        try {
+            running.close();
+        } catch (Exception e) {
+            LOG.warn("The node did not stop cleanly", e);
+        }
+    }
+}

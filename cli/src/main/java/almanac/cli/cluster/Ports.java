@@ -1,0 +1,99 @@
+package almanac.cli.cluster;
+
+import almanac.engine.Role;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Hands out one host's ports to its nodes, in a row. */
+public final class Ports {
+    public static final int DEFAULT_FIRST = 7400;
+    static final int MOST_ON_A_HOST = 200;
+    static final String LOOPBACK = "127.0.0.1";
+
+    private final String host;
+    private final int first;
+    private int next;
+
+    Ports(String host, int first) {
+        if (first < 1 || first > 65_535) {
+            throw new ClusterException("the first port must be from 1 to 65535, not " + first);
+        }
+        this.host = host;
+        this.first = first;
+        this.next = first;
+    }
+
+    NodeConfig assign(String id, List<Role> roles, String dir) {
+        return new NodeConfig(
+                id,
+                roles,
+                URI.create("http://" + host + ":" + take()),
+                dir,
+                takeIf(roles.contains(Role.SERVE)),
+                takeIf(roles.contains(Role.STORE)),
+                takeIf(roles.contains(Role.STORE)),
+                takeIf(roles.contains(Role.POINTER)),
+                takeIf(roles.contains(Role.POINTER)));
+    }
+
+    private @Nullable Integer takeIf(boolean needed) {
+        return needed ? take() : null;
+    }
+
+    private int take() {
+        if (next - first == MOST_ON_A_HOST || next > 65_535) {
+            throw new ClusterException("the nodes on %s need more ports than %d to %d; ask for fewer nodes"
+                    .formatted(host, first, next - 1));
+        }
+        return next++;
+    }
+
+    /** The first of 200 loopback ports that are free now, below the range that outgoing connections draw from. */
+    public static int findFree() {
+        return IntStream.generate(
+                        () -> MOST_ON_A_HOST * ThreadLocalRandom.current().nextInt(50, 100))
+                .limit(200)
+                .filter(first -> IntStream.range(first, first + MOST_ON_A_HOST)
+                        .allMatch(port -> whyUnusable(LOOPBACK, port) == null))
+                .findFirst()
+                .orElseThrow(() -> new ClusterException("found no 200 free ports in a row from 10000 to 19999"));
+    }
+
+    static void requireFree(NodeConfig node) {
+        Stream.of(
+                        node.url().getPort(),
+                        node.respPort(),
+                        node.storePort(),
+                        node.bulkPort(),
+                        node.pointerPort(),
+                        node.raftPort())
+                .filter(Objects::nonNull)
+                .forEach(port -> {
+                    String cause = whyUnusable(node.host(), port);
+                    if (cause != null) {
+                        throw new ClusterException(("%s can't listen on %s:%d (%s). Stop the program that has the port,"
+                                        + " or choose other ports: with --port for a new cluster, or in cluster.json")
+                                .formatted(node.id(), node.host(), port, cause));
+                    }
+                });
+    }
+
+    private static @Nullable String whyUnusable(String host, int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(host, port));
+            return null;
+        } catch (IOException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+}
