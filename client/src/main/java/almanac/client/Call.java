@@ -1,0 +1,117 @@
+package almanac.client;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP call, apart from the node that it goes to. Every attempt at it sends the same bytes. */
+final class Call {
+    static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+    private final String method;
+    private final StringBuilder target;
+    private final Map<String, String> headers = new HashMap<>();
+    private BodyPublisher body = BodyPublishers.noBody();
+    private boolean lengthy;
+    private boolean streamed;
+
+    private Call(String method, String path) {
+        this.method = method;
+        this.target = new StringBuilder(path);
+    }
+
+    static Call get(String path) {
+        return new Call("GET", path);
+    }
+
+    /** A POST that changes nothing. */
+    static Call query(String path, Object json) {
+        return new Call("POST", path).json(json);
+    }
+
+    static Call write(String method, String path) {
+        return new Call(method, path).header(IDEMPOTENCY_KEY, UUID.randomUUID().toString());
+    }
+
+    /** Percent-encodes text for a path or a query. Dots too, so that {@code ..} stays a name. */
+    static String escape(String text) {
+        String escaped = URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+        return text.equals(".") || text.equals("..") ? escaped.replace(".", "%2E") : escaped;
+    }
+
+    static String tenantPath(String tenant) {
+        return "/v1/tenants/" + escape(tenant);
+    }
+
+    Call option(String name, @Nullable Object value) {
+        if (value != null) {
+            target.append(target.indexOf("?") < 0 ? '?' : '&')
+                    .append(escape(name))
+                    .append('=')
+                    .append(escape(value.toString()));
+        }
+        return this;
+    }
+
+    Call optionIfPositive(String name, long value) {
+        return value > 0 ? option(name, value) : this;
+    }
+
+    Call header(String name, String value) {
+        headers.put(name, value);
+        return this;
+    }
+
+    /** Fields are sorted, so that a later process that repeats the call under its key sends the same bytes. */
+    Call json(Object value) {
+        Object sorted = value instanceof Map<?, ?> fields ? new TreeMap<Object, Object>(fields) : value;
+        return body("application/json", BodyPublishers.ofByteArray(Json.bytes(sorted)));
+    }
+
+    Call body(String contentType, BodyPublisher bytes) {
+        body = bytes;
+        return header("Content-Type", contentType);
+    }
+
+    /** Marks a call that may rightly take minutes, so that silence alone is no reason to send it again. */
+    Call lengthy() {
+        lengthy = true;
+        return this;
+    }
+
+    /** Marks a call whose successful reply is handed over as a stream. */
+    Call streamed() {
+        streamed = true;
+        return lengthy();
+    }
+
+    boolean isLengthy() {
+        return lengthy;
+    }
+
+    boolean isStreamed() {
+        return streamed;
+    }
+
+    /** Null for a read. */
+    @Nullable
+    String idempotencyKey() {
+        return headers.get(IDEMPOTENCY_KEY);
+    }
+
+    HttpRequest to(URI node, String token) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.toString() + target))
+                .method(method, body)
+                .header("Authorization", "Bearer " + token);
+        headers.forEach(request::header);
+        return request.build();
+    }
+}

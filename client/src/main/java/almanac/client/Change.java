@@ -1,0 +1,24 @@
+package almanac.client;
+
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** A change of one row, or a whole replace, which has neither key nor row. */
+public record Change(JsonNode json) implements Reply {
+    public long version() {
+        return json.required("version").asLong();
+    }
+
+    public String operation() {
+        return json.required("op").asString();
+    }
+
+    public Optional<String> key() {
+        return json.path("key").stringValueOpt();
+    }
+
+    public Optional<Map<String, String>> row() {
+        return Json.row(json.path("row"));
+    }
+}

@@ -1,0 +1,29 @@
+package almanac.client;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One step of an atomic batch. */
+public final class Edit {
+    private final Map<String, Object> fields;
+
+    private Edit(Map<String, Object> fields) {
+        this.fields = new TreeMap<>(fields);
+    }
+
+    public static Edit put(String key, Map<String, String> row) {
+        return new Edit(Map.of("op", "put", "key", key, "row", new TreeMap<>(row)));
+    }
+
+    public static Edit patch(String key, Map<String, String> columns) {
+        return new Edit(Map.of("op", "patch", "key", key, "row", new TreeMap<>(columns)));
+    }
+
+    public static Edit delete(String key) {
+        return new Edit(Map.of("op", "delete", "key", key));
+    }
+
+    Map<String, Object> fields() {
+        return fields;
+    }
+}

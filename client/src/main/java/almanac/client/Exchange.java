@@ -1,0 +1,171 @@
+package almanac.client;
+
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one call to its outcome, on the caller's thread. A failed attempt is followed by one on another node. A silent
+ * attempt stays open while the next is sent, and the first final answer wins: the idempotency key makes them one write.
+ * A lengthy call has one attempt at a time, which is given up only when its node stops answering probes.
+ */
+final class Exchange {
+    private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The deadline may be shorter than one attempt at an upload, which still deserves a few. */
+    private static final int LENGTHY_ATTEMPTS = 3;
+    /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
+    private static final int FROZEN_FACTOR = 10;
+
+    private record Attempt(HttpNode node, long sentAtNanos, CompletableFuture<HttpResponse<Response>> reply) {}
+
+    private final Transport transport;
+    private final Call call;
+    private final long deadlineNanos;
+    private final long frozenNanos;
+    private final List<HttpNode> tried = new ArrayList<>();
+    private final List<Attempt> open = new ArrayList<>();
+    private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
+    private long patienceNanos;
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private long nextAttemptNanos = System.nanoTime();
+    private int copiesBehind;
+    private boolean mayHaveLanded;
+    private Problem last = Problem.noReply("No node answered in time. Check that the cluster is up.");
+
+    Exchange(Transport transport, Call call, ClientOptions options) {
+        this.transport = transport;
+        this.call = call;
+        this.deadlineNanos = System.nanoTime() + options.deadline().toNanos();
+        this.patienceNanos = options.patience().toNanos();
+        this.frozenNanos = FROZEN_FACTOR * patienceNanos;
+    }
+
+    Response run() {
+        try {
+            while (true) {
+                Attempt attempt = ended.poll(advance(System.nanoTime()), TimeUnit.NANOSECONDS);
+                if (attempt != null && open.remove(attempt)) {
+                    Response success = judge(attempt);
+                    if (success != null) {
+                        return success;
+                    }
+                }
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            last = Problem.of(0, "interrupted", "The thread was interrupted while it waited for the reply.");
+            throw giveUp();
+        } finally {
+            open.forEach(attempt -> attempt.reply().cancel(true));
+        }
+    }
+
+    /** Does what is due, and returns how long to wait for an attempt to end. */
+    private long advance(long now) {
+        if (call.isLengthy() && !open.isEmpty()) {
+            watch(open.get(0), now);
+            return Math.min(patienceNanos, LONGEST_PAUSE_NANOS);
+        }
+        boolean owedAttempt = tried.size() < (call.isLengthy() ? LENGTHY_ATTEMPTS : 1);
+        if (now - deadlineNanos >= 0 && !owedAttempt) {
+            throw giveUp();
+        }
+        if (now - nextAttemptNanos >= 0) {
+            send(now);
+            return 0;
+        }
+        return owedAttempt ? nextAttemptNanos - now : Math.min(nextAttemptNanos - now, deadlineNanos - now);
+    }
+
+    private void send(long now) {
+        if (!open.isEmpty()) {
+            open.forEach(silent -> silent.node().suspect());
+            patienceNanos *= 2;
+        }
+        HttpNode node = transport.choose(tried);
+        Attempt attempt = new Attempt(node, now, transport.attempt(call, node));
+        tried.add(node);
+        open.add(attempt);
+        attempt.reply().whenComplete((reply, failure) -> ended.add(attempt));
+        nextAttemptNanos = now + patienceNanos;
+    }
+
+    private void watch(Attempt attempt, long now) {
+        if (now - attempt.sentAtNanos() < patienceNanos) {
+            return;
+        }
+        attempt.node().probe();
+        if (Math.min(now - attempt.sentAtNanos(), now - attempt.node().heardAtNanos()) > frozenNanos) {
+            open.remove(attempt);
+            attempt.reply().cancel(true);
+            attempt.node().suspect();
+            mayHaveLanded = true;
+            retryAfter(Problem.noReply(attempt.node().url() + " stopped answering."), 0);
+        }
+    }
+
+    /** Returns a success, throws a final failure, or plans a retry and returns null. */
+    private @Nullable Response judge(Attempt attempt) {
+        Response response;
+        try {
+            response = attempt.reply().join().body();
+        } catch (CompletionException failure) {
+            Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+            boolean unsent = cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
+            mayHaveLanded |= !unsent;
+            attempt.node().suspect();
+            retryAfter(
+                    Problem.noReply(
+                            unsent
+                                    ? "Can't connect to " + attempt.node().url()
+                                            + ". Check the URL, and that the cluster is up."
+                                    : "No reply from " + attempt.node().url() + ": " + cause),
+                    0);
+            return null;
+        }
+        if (response.isSuccess()) {
+            return response;
+        }
+        if (response.isRefusal()) {
+            throw refusal(response.problem());
+        }
+        mayHaveLanded = true;
+        retryAfter(response.problem(), response.retryAfterNanos());
+        // Seconds won't empty a disk, nor bring a version that two copies have already waited for.
+        if (last.code().equals("storage_full") || (last.code().equals("version_not_reached") && ++copiesBehind == 2)) {
+            throw giveUp();
+        }
+        return null;
+    }
+
+    /** A token is checked before the idempotency key, so its refusal says nothing about an earlier attempt. */
+    private AlmanacClientException refusal(Problem problem) {
+        last = problem;
+        boolean beforeKey = problem.status() == 401 || problem.status() == 403;
+        boolean otherAttempt = mayHaveLanded || !open.isEmpty();
+        return beforeKey && otherAttempt && call.idempotencyKey() != null ? giveUp() : new RefusedException(problem);
+    }
+
+    private void retryAfter(Problem problem, long leastNanos) {
+        last = problem;
+        long jittered = ThreadLocalRandom.current().nextLong(pauseNanos / 2, pauseNanos);
+        nextAttemptNanos = System.nanoTime() + Math.max(leastNanos, jittered);
+        pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+    }
+
+    private AlmanacClientException giveUp() {
+        String key = call.idempotencyKey();
+        return key == null ? new UnavailableException(last) : new OutcomeUnknownException(last, key);
+    }
+}

@@ -1,0 +1,39 @@
+package almanac.client;
+
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** One commit in a table's history. Counts that don't apply to its kind are 0. */
+public record HistoryEntry(JsonNode json) implements Reply {
+    public long version() {
+        return json.required("version").asLong();
+    }
+
+    public String time() {
+        return json.required("time").asString();
+    }
+
+    public String kind() {
+        return json.required("kind").asString();
+    }
+
+    public String tokenId() {
+        return json.path("token").asString("");
+    }
+
+    public long inserts() {
+        return json.path("inserts").asLong(0);
+    }
+
+    public long deletes() {
+        return json.path("deletes").asLong(0);
+    }
+
+    public long rows() {
+        return json.path("rows").asLong(0);
+    }
+
+    public Optional<String> upload() {
+        return json.path("upload").stringValueOpt();
+    }
+}

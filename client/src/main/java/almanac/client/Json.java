@@ -1,0 +1,43 @@
+package almanac.client;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Conversions between JSON and plain values. */
+final class Json {
+    private static final JsonMapper MAPPER = new JsonMapper();
+
+    private Json() {}
+
+    static JsonNode parse(byte[] bytes) {
+        return MAPPER.readTree(bytes);
+    }
+
+    static byte[] bytes(Object value) {
+        return MAPPER.writeValueAsBytes(value);
+    }
+
+    static JsonNode tree(Object value) {
+        return MAPPER.valueToTree(value);
+    }
+
+    static <T> List<T> list(JsonNode array, Function<JsonNode, T> element) {
+        return array.valueStream().map(element).toList();
+    }
+
+    /** A row, with its columns in the table's order; empty for a JSON null or a missing field. */
+    static Optional<Map<String, String>> row(JsonNode object) {
+        if (!object.isObject()) {
+            return Optional.empty();
+        }
+        Map<String, String> row = new LinkedHashMap<>();
+        object.forEachEntry((column, value) -> row.put(column, value.asString()));
+        return Optional.of(Collections.unmodifiableMap(row));
+    }
+}

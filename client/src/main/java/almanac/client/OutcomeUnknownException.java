@@ -1,0 +1,21 @@
+package almanac.client;
+
+/**
+ * A write got no final answer: it may have been saved, or may be saved yet. To settle it, make the same call again
+ * under {@link #idempotencyKey()}.
+ */
+public final class OutcomeUnknownException extends AlmanacClientException {
+    private final String idempotencyKey;
+
+    OutcomeUnknownException(Problem last, String idempotencyKey) {
+        super(
+                "The write may or may not be saved. To settle it, send it again with the idempotency key "
+                        + idempotencyKey + ". Last failure: " + last.message(),
+                last);
+        this.idempotencyKey = idempotencyKey;
+    }
+
+    public String idempotencyKey() {
+        return idempotencyKey;
+    }
+}

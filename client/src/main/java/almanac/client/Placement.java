@@ -1,0 +1,30 @@
+package almanac.client;
+
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Which nodes hold which tables. */
+public record Placement(JsonNode json) implements Reply {
+    /** @param respPort 0 on a node that doesn't serve */
+    public record Node(String id, URI url, int respPort) {}
+
+    public List<Node> nodes() {
+        return Json.list(
+                json.required("nodes"),
+                node -> new Node(
+                        node.required("id").asString(),
+                        URI.create(node.required("url").asString()),
+                        node.path("resp_port").asInt(0)));
+    }
+
+    /** The ids of the nodes with a copy of each table. */
+    public Map<TableName, List<String>> tables() {
+        Map<TableName, List<String>> tables = new HashMap<>();
+        json.path("tables")
+                .forEachEntry((name, ids) -> tables.put(TableName.parse(name), Json.list(ids, JsonNode::asString)));
+        return tables;
+    }
+}

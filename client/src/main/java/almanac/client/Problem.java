@@ -1,0 +1,33 @@
+package almanac.client;
+
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An error as the cluster sent it.
+ *
+ * @param status the HTTP status, or 0 if the error did not come as one
+ * @param json the whole reply, which holds {@code error}
+ */
+public record Problem(int status, JsonNode json) implements Reply {
+    static Problem of(int status, String code, String message) {
+        return new Problem(status, Json.tree(Map.of("error", Map.of("code", code, "message", message))));
+    }
+
+    static Problem noReply(String message) {
+        return of(0, "no_reply", message);
+    }
+
+    public String code() {
+        return detail("code").asString("");
+    }
+
+    public String message() {
+        return detail("message").asString("");
+    }
+
+    /** A further field of the error, such as {@code line}; a missing node if there is none. */
+    public JsonNode detail(String field) {
+        return json.path("error").path(field);
+    }
+}

@@ -1,0 +1,232 @@
+package almanac.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** A handle on one table. Thread-safe and cheap to make. {@link Almanac} says how calls fail. */
+public final class Table {
+    private final Transport transport;
+    private final SeenVersions seen;
+    private final TableName name;
+    private final String path;
+
+    Table(Transport transport, SeenVersions seen, TableName name) {
+        this.transport = transport;
+        this.seen = seen;
+        this.name = name;
+        this.path = Call.tenantPath(name.tenant()) + "/tables/" + Call.escape(name.table());
+    }
+
+    public TableName name() {
+        return name;
+    }
+
+    /** Makes an empty table, unless one of this shape exists. The columns include the key column. */
+    public Commit create(String keyColumn, List<String> columns) {
+        return create(keyColumn, columns, WriteOptions.DEFAULT);
+    }
+
+    public Commit create(String keyColumn, List<String> columns, WriteOptions options) {
+        return commit(options.applyTo(Call.write("PUT", path).json(Map.of("key", keyColumn, "columns", columns))));
+    }
+
+    public TableInfo info() {
+        return new TableInfo(transport.json(Call.get(path)));
+    }
+
+    public JsonNode setCopies(int copies) {
+        return transport.json(Call.write("PATCH", path).json(Map.of("copies", copies)));
+    }
+
+    /** Sets the default of {@link UploadOptions#overwriteEdits}. */
+    public JsonNode setOverwriteEdits(boolean overwrite) {
+        return transport.json(Call.write("PATCH", path).json(Map.of("overwrite_edits", overwrite)));
+    }
+
+    public Commit drop() {
+        return drop(WriteOptions.DEFAULT);
+    }
+
+    public Commit drop(WriteOptions options) {
+        return commit(options.applyTo(Call.write("DELETE", path)));
+    }
+
+    /** Sets the whole row. Columns that are left out become empty. */
+    public Commit put(String key, Map<String, String> row) {
+        return put(key, row, WriteOptions.DEFAULT);
+    }
+
+    public Commit put(String key, Map<String, String> row, WriteOptions options) {
+        return commit(options.applyTo(Call.write("PUT", rowPath(key)).json(row)));
+    }
+
+    /** Sets only these columns. Refused with {@code row_not_found} if there is no such row. */
+    public Commit patch(String key, Map<String, String> columns) {
+        return patch(key, columns, WriteOptions.DEFAULT);
+    }
+
+    public Commit patch(String key, Map<String, String> columns, WriteOptions options) {
+        return commit(options.applyTo(Call.write("PATCH", rowPath(key)).json(columns)));
+    }
+
+    /** Commits even if there is no such row, so that it also holds against a running upload. */
+    public Commit delete(String key) {
+        return delete(key, WriteOptions.DEFAULT);
+    }
+
+    public Commit delete(String key, WriteOptions options) {
+        return commit(options.applyTo(Call.write("DELETE", rowPath(key))));
+    }
+
+    /** Applies all of the edits, in order and in one version, or none. */
+    public Commit edit(List<Edit> edits) {
+        return edit(edits, WriteOptions.DEFAULT);
+    }
+
+    public Commit edit(List<Edit> edits, WriteOptions options) {
+        Map<String, Object> body =
+                Map.of("edits", edits.stream().map(Edit::fields).toList());
+        return commit(options.applyTo(Call.write("POST", path + "/edits").json(body)));
+    }
+
+    /** Replaces the table's rows with the file's in one request, and returns at the commit. */
+    public UploadResult replace(Csv file) {
+        return replace(file, UploadOptions.DEFAULT);
+    }
+
+    public UploadResult replace(Csv file, UploadOptions options) {
+        return uploaded(transport.json(file.applyTo(options.applyTo(Call.write("POST", path + "/replace")))));
+    }
+
+    /** Opens an upload in parts, and fixes its base. */
+    public Upload openUpload(UploadOptions options) {
+        JsonNode opened = transport.json(options.applyTo(Call.write("POST", path + "/uploads")));
+        return upload(opened.required("upload").asString());
+    }
+
+    /** A handle on an earlier upload, to resume, watch or undo it. */
+    public Upload upload(String id) {
+        return new Upload(transport, this, id, path + "/uploads/" + Call.escape(id));
+    }
+
+    /** A missing row is no error: its {@link RowReply#row()} is empty. */
+    public RowReply get(String key) {
+        return get(key, 0);
+    }
+
+    /** @param minVersion a version from elsewhere, such as another client's write, that the reply must not be older than */
+    public RowReply get(String key, long minVersion) {
+        try {
+            Response response = transport.send(
+                    Call.get(rowPath(key)).optionIfPositive("min_version", seen.atLeast(name, minVersion)));
+            return read(new RowReply(response.json(), response.headers().firstValue("ETag")));
+        } catch (RefusedException refused) {
+            if (!refused.code().equals("row_not_found")) {
+                throw refused;
+            }
+            return read(new RowReply(refused.problem().json(), Optional.empty()));
+        }
+    }
+
+    /** Looks up keys over HTTP, all at one version. */
+    public LookupReply lookup(List<String> keys) {
+        return lookup(keys, 0);
+    }
+
+    public LookupReply lookup(List<String> keys, long minVersion) {
+        Map<String, Object> body = Map.of("keys", keys, "min_version", seen.atLeast(name, minVersion));
+        return read(new LookupReply(transport.json(Call.query(path + "/lookup", body))));
+    }
+
+    /** Every row, in no useful order, with all pages from one version. */
+    public Page<Map<String, String>> rows(Paging paging) {
+        return Page.read(
+                transport,
+                () -> Call.get(path + "/rows").lengthy(),
+                paging,
+                "rows",
+                row -> Json.row(row).orElseThrow());
+    }
+
+    /** Commits, newest first. */
+    public Page<HistoryEntry> history(Paging paging) {
+        return Page.read(transport, () -> Call.get(path + "/history").lengthy(), paging, "commits", HistoryEntry::new);
+    }
+
+    /** The changes after a version, oldest first. */
+    public Page<Change> changes(long afterVersion, Paging paging) {
+        return changes(afterVersion, paging, Duration.ZERO);
+    }
+
+    /** @param wait how long to wait for a change if there is none yet */
+    public Page<Change> changes(long afterVersion, Paging paging, Duration wait) {
+        return Page.read(
+                transport,
+                () -> Call.get(path + "/changes")
+                        .option("after", afterVersion)
+                        .optionIfPositive("wait_ms", wait.toMillis())
+                        .lengthy(),
+                paging,
+                "changes",
+                Change::new);
+    }
+
+    /** Streams the latest version. The caller closes it. */
+    public Export export() {
+        return export(Call.get(path + "/export"));
+    }
+
+    public Export export(long version) {
+        return export(Call.get(path + "/export").option("version", version));
+    }
+
+    private Export export(Call call) {
+        Response response = transport.send(call.streamed());
+        long version = response.headers().firstValueAsLong("Almanac-Version").orElseThrow();
+        return new Export(version, name.table() + ".v" + version + ".csv", response.stream());
+    }
+
+    /** Commits exactly that version's rows and columns as a new version. */
+    public Commit restore(long version) {
+        return restore(version, UploadOptions.DEFAULT);
+    }
+
+    /** @param options a base, what to do on a conflict, and an idempotency key */
+    public Commit restore(long version, UploadOptions options) {
+        return commit(options.applyTo(Call.write("POST", path + "/restore")
+                .json(Map.of("version", version))
+                .lengthy()));
+    }
+
+    /** The snapshot, its files and the state of each copy. Needs the admin token. */
+    public JsonNode inspect() {
+        return transport.json(Call.get(path + "/inspect").lengthy());
+    }
+
+    Commit commit(Call call) {
+        Commit commit = new Commit(transport.json(call));
+        seen.saw(name, commit.version());
+        return commit;
+    }
+
+    UploadResult uploaded(JsonNode json) {
+        UploadResult result = new UploadResult(json);
+        seen.saw(name, result.version());
+        return result;
+    }
+
+    private <T extends CopyReply> T read(T reply) {
+        seen.saw(name, reply.version());
+        return reply;
+    }
+
+    private String rowPath(String key) {
+        if (key.isEmpty()) {
+            throw new IllegalArgumentException("A key can't be empty.");
+        }
+        return path + "/rows/" + Call.escape(key);
+    }
+}

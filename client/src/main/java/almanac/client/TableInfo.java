@@ -1,0 +1,41 @@
+package almanac.client;
+
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** A table's shape, size and copies. */
+public record TableInfo(JsonNode json) implements Reply {
+    public record Copy(String node, long version) {}
+
+    /** The latest committed version. */
+    public long version() {
+        return json.required("version").asLong();
+    }
+
+    /** The oldest version that can still be exported or restored. */
+    public long oldestVersion() {
+        return json.required("oldest_version").asLong();
+    }
+
+    public String keyColumn() {
+        return json.required("key").asString();
+    }
+
+    public List<String> columns() {
+        return Json.list(json.required("columns"), JsonNode::asString);
+    }
+
+    /** An exact count that may trail {@link #version()} by a few seconds. */
+    public long rows() {
+        return json.path("rows").asLong(0);
+    }
+
+    /** A copy that did not report has the version -1. */
+    public List<Copy> copies() {
+        return Json.list(
+                json.path("copies"),
+                copy -> new Copy(
+                        copy.required("node").asString(),
+                        copy.hasNonNull("version") ? copy.required("version").asLong() : -1));
+    }
+}

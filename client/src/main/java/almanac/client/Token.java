@@ -1,0 +1,25 @@
+package almanac.client;
+
+import tools.jackson.databind.JsonNode;
+
+/** A new access token. The cluster shows its secret only this once. */
+public record Token(JsonNode json) implements Reply {
+    public enum Access {
+        READ,
+        WRITE
+    }
+
+    /** Names the token in the history, and revokes it. */
+    public String id() {
+        return json.required("id").asString();
+    }
+
+    public String secret() {
+        return json.required("token").asString();
+    }
+
+    @Override
+    public String toString() {
+        return "Token[" + id() + "]";
+    }
+}

@@ -1,0 +1,66 @@
+package almanac.client;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import tools.jackson.databind.JsonNode;
+
+/** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
+final class Transport {
+    private final HttpClient http;
+    private final List<HttpNode> nodes;
+    private final ClientOptions options;
+    private final String token;
+    private final AtomicInteger turn =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+    Transport(List<URI> urls, String token, ClientOptions options) {
+        this.http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .followRedirects(HttpClient.Redirect.NEVER)
+                .connectTimeout(Duration.ofSeconds(2))
+                .build();
+        this.nodes = urls.stream().map(url -> new HttpNode(http, url)).toList();
+        this.token = token;
+        this.options = options;
+    }
+
+    /** The reply to a call that succeeded. Any other end is an {@link AlmanacClientException}. */
+    Response send(Call call) {
+        return new Exchange(this, call, options).run();
+    }
+
+    JsonNode json(Call call) {
+        return send(call).json();
+    }
+
+    CompletableFuture<HttpResponse<Response>> attempt(Call call, HttpNode node) {
+        return http.sendAsync(call.to(node.url(), token), Response.reader(call.isStreamed()));
+    }
+
+    /** The next node: one not yet tried if there is any, and among those one that is not suspect. */
+    HttpNode choose(List<HttpNode> tried) {
+        int first = Math.floorMod(turn.getAndIncrement(), nodes.size());
+        HttpNode best = nodes.get(first);
+        int bestCost = Integer.MAX_VALUE;
+        for (int i = 0; i < nodes.size() && bestCost > 0; i++) {
+            HttpNode node = nodes.get((first + i) % nodes.size());
+            int cost = 2 * Collections.frequency(tried, node);
+            if (node.isSuspect()) {
+                node.probe();
+                cost += 3;
+            }
+            if (cost < bestCost) {
+                best = node;
+                bestCost = cost;
+            }
+        }
+        return best;
+    }
+}

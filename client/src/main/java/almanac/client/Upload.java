@@ -1,0 +1,88 @@
+package almanac.client;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** A handle on an upload. Thread-safe: send parts from as many threads as you like. */
+public final class Upload {
+    private static final long POLL_MILLIS = 100;
+
+    private final Transport transport;
+    private final Table table;
+    private final String id;
+    private final String path;
+
+    Upload(Transport transport, Table table, String id, String path) {
+        this.transport = transport;
+        this.table = table;
+        this.id = id;
+        this.path = path;
+    }
+
+    public String id() {
+        return id;
+    }
+
+    /** Returns once the part is durable. Numbers count from 1, and each part is a whole CSV file with its header. */
+    public JsonNode putPart(int number, Csv part) {
+        return transport.json(part.applyTo(Call.write("PUT", path + "/parts/" + number)));
+    }
+
+    /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */
+    public UploadResult commit(int parts) {
+        return table.uploaded(transport.json(commitCall(parts).lengthy()));
+    }
+
+    /** Returns as soon as the commit is accepted. The upload then ends without the client; see {@link #await}. */
+    public void startCommit(int parts) {
+        transport.send(commitCall(parts).option("wait", false));
+    }
+
+    private Call commitCall(int parts) {
+        return Call.write("POST", path + "/commit").json(Map.of("parts", parts));
+    }
+
+    public UploadStatus status() {
+        return new UploadStatus(transport.json(Call.get(path)));
+    }
+
+    /**
+     * Waits for the upload to end, and shows {@code progress} each status on the way.
+     *
+     * @throws RefusedException if it was refused or aborted
+     */
+    public UploadResult await(Consumer<UploadStatus> progress) throws InterruptedException {
+        while (true) {
+            UploadStatus status = status();
+            progress.accept(status);
+            if (status.result().isPresent()) {
+                return table.uploaded(status.result().get().json());
+            }
+            if (status.state().equals("refused") || status.state().equals("aborted")) {
+                throw new RefusedException(status.error()
+                        .orElseGet(() ->
+                                Problem.of(0, "upload_closed", "Upload " + id + " was aborted. Open a new one.")));
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    public JsonNode abort() {
+        return transport.json(Call.write("DELETE", path));
+    }
+
+    /** The edits that the upload rebased, kept or overwrote. */
+    public Page<UploadEdit> edits(Paging paging) {
+        return Page.read(transport, () -> Call.get(path + "/edits").lengthy(), paging, "edits", UploadEdit::new);
+    }
+
+    /** Takes the upload back: what it overwrote returns, and edits made during and after it stay. */
+    public Commit undo() {
+        return undo(WriteOptions.DEFAULT);
+    }
+
+    public Commit undo(WriteOptions options) {
+        return table.commit(options.applyTo(Call.write("POST", path + "/undo").lengthy()));
+    }
+}

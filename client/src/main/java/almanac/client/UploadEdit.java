@@ -1,0 +1,25 @@
+package almanac.client;
+
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** An edited row that an upload met. */
+public record UploadEdit(JsonNode json) implements Reply {
+    /** Whether the edit was rebased, kept or overwritten. */
+    public String kind() {
+        return json.required("kind").asString();
+    }
+
+    public String key() {
+        return json.required("key").asString();
+    }
+
+    public Optional<Map<String, String>> before() {
+        return Json.row(json.path("before"));
+    }
+
+    public Optional<Map<String, String>> after() {
+        return Json.row(json.path("after"));
+    }
+}

@@ -1,0 +1,95 @@
+package almanac.client;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The options of an upload or a restore. Immutable: start from {@link #DEFAULT}. */
+public final class UploadOptions {
+    public static final UploadOptions DEFAULT = new UploadOptions(Map.of(), WriteOptions.DEFAULT);
+
+    /** What to do about edits that are committed after the base. */
+    public enum OnConflict {
+        REBASE,
+        REFUSE
+    }
+
+    /** Which of several differing rows with one key counts. */
+    public enum Duplicates {
+        FIRST,
+        LAST
+    }
+
+    private final Map<String, String> query;
+    private final WriteOptions write;
+
+    private UploadOptions(Map<String, String> query, WriteOptions write) {
+        this.query = query;
+        this.write = write;
+    }
+
+    public UploadOptions idempotencyKey(String key) {
+        return new UploadOptions(query, write.idempotencyKey(key));
+    }
+
+    /** The key column of a new table. The default is the first. */
+    public UploadOptions keyColumn(String column) {
+        return with("key", column);
+    }
+
+    /** The version that the file was made from. Later edits then refuse the upload, unless told to rebase. */
+    public UploadOptions base(long version) {
+        return with("base", version);
+    }
+
+    public UploadOptions onConflict(OnConflict choice) {
+        return with("on_conflict", choice.name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Whether the file is the whole truth as of the base, so that it replaces earlier edits. */
+    public UploadOptions overwriteEdits(boolean overwrite) {
+        return with("overwrite_edits", overwrite);
+    }
+
+    /** Whether to only report what would change. */
+    public UploadOptions dryRun(boolean dryRun) {
+        return with("dry_run", dryRun);
+    }
+
+    /** Whether to make the table if there is none, which is the default. */
+    public UploadOptions create(boolean create) {
+        return with("create", create);
+    }
+
+    public UploadOptions duplicates(Duplicates choice) {
+        return with("duplicates", choice.name().toLowerCase(Locale.ROOT));
+    }
+
+    public UploadOptions allowEmpty(boolean allow) {
+        return with("allow_empty", allow);
+    }
+
+    public UploadOptions allowSchemaChange(boolean allow) {
+        return with("allow_schema_change", allow);
+    }
+
+    public UploadOptions delimiter(String delimiter) {
+        return with("delimiter", delimiter);
+    }
+
+    public UploadOptions charset(String charset) {
+        return with("charset", charset);
+    }
+
+    /** Sets an option by its name in the HTTP API. */
+    public UploadOptions with(String option, Object value) {
+        Map<String, String> more = new TreeMap<>(query);
+        more.put(option, value.toString());
+        return new UploadOptions(more, write);
+    }
+
+    Call applyTo(Call call) {
+        query.forEach(call::option);
+        return write.applyTo(call);
+    }
+}

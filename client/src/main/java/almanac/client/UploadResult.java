@@ -1,0 +1,63 @@
+package almanac.client;
+
+import tools.jackson.databind.JsonNode;
+
+/** What an upload did or, after a dry run, would do. */
+public record UploadResult(JsonNode json) implements Reply {
+    public String upload() {
+        return json.required("upload").asString();
+    }
+
+    /** The version that it committed; 0 if the reply names none, as after a dry run. */
+    public long version() {
+        return count("version");
+    }
+
+    public long base() {
+        return count("base");
+    }
+
+    /** Whether it made the table. */
+    public boolean created() {
+        return json.path("created").asBoolean(false);
+    }
+
+    /** The file's distinct keys. */
+    public long rows() {
+        return count("rows");
+    }
+
+    /** Rows edited after the base, and applied on top of the file. */
+    public long rebasedEdits() {
+        return count("rebased_edits");
+    }
+
+    /** Rows edited earlier, and kept although the file differs. */
+    public long keptEdits() {
+        return count("kept_edits");
+    }
+
+    /** Rows edited earlier, and now changed by the file. */
+    public long overwrittenEdits() {
+        return count("overwritten_edits");
+    }
+
+    /** Only a dry run counts these. */
+    public long added() {
+        return count("added");
+    }
+
+    /** Only a dry run counts these. */
+    public long changed() {
+        return count("changed");
+    }
+
+    /** Only a dry run counts these. */
+    public long removed() {
+        return count("removed");
+    }
+
+    private long count(String field) {
+        return json.path(field).asLong(0);
+    }
+}

@@ -1,0 +1,38 @@
+package almanac.client;
+
+import java.util.List;
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** How far an upload has come. */
+public record UploadStatus(JsonNode json) implements Reply {
+    /** One of {@code open}, {@code building}, {@code staging}, {@code committed}, {@code refused} and {@code aborted}. */
+    public String state() {
+        return json.required("state").asString();
+    }
+
+    public long base() {
+        return json.required("base").asLong();
+    }
+
+    /** The numbers of the parts that are durable. */
+    public List<Integer> parts() {
+        return Json.list(json.path("parts"), JsonNode::asInt);
+    }
+
+    public long filesDone() {
+        return json.path("progress").path("files_done").asLong(0);
+    }
+
+    public long files() {
+        return json.path("progress").path("files").asLong(0);
+    }
+
+    public Optional<UploadResult> result() {
+        return json.hasNonNull("result") ? Optional.of(new UploadResult(json.required("result"))) : Optional.empty();
+    }
+
+    public Optional<Problem> error() {
+        return json.hasNonNull("error") ? Optional.of(new Problem(0, json)) : Optional.empty();
+    }
+}
