@@ -22,9 +22,11 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Almanac {
     private final Transport transport;
+    private final String token;
     private final SeenVersions seen = new SeenVersions();
 
-    private Almanac(Transport transport) {
+    private Almanac(Transport transport, String token) {
+        this.token = token;
         this.transport = transport;
     }
 
@@ -50,7 +52,7 @@ public final class Almanac {
             throw new IllegalArgumentException(
                     "The token is empty, or holds a space or a line break. Pass it as it was issued.");
         }
-        return new Almanac(new Transport(urls.stream().map(Almanac::nodeUrl).toList(), token, options));
+        return new Almanac(new Transport(urls.stream().map(Almanac::nodeUrl).toList(), token, options), token);
     }
 
     private static URI nodeUrl(URI url) {
@@ -79,7 +81,16 @@ public final class Almanac {
                 transport, () -> Call.get(Call.tenantPath(tenant) + "/tables"), paging, "tables", TableSummary::new);
     }
 
-    /** Looks up keys in many tables with one request. Each query succeeds or fails alone. */
+    /** Opens the fast path for lookups, and fetches the placement for it. The caller closes it. */
+    public Lookups openLookups() {
+        return openLookups(LookupOptions.DEFAULT);
+    }
+
+    public Lookups openLookups(LookupOptions options) {
+        return new Lookups(this, token, seen, options);
+    }
+
+    /** Looks up keys in many tables with one HTTP request. Each query succeeds or fails alone. */
     public List<LookupReply> lookup(List<Query> queries) {
         List<Map<String, Object>> lookups = queries.stream()
                 .map(query -> Map.<String, Object>of(

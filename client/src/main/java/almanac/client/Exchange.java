@@ -64,7 +64,7 @@ final class Exchange {
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
-            last = Problem.of(0, "interrupted", "The thread was interrupted while it waited for the reply.");
+            last = Problem.interrupted();
             throw giveUp();
         } finally {
             open.forEach(attempt -> attempt.reply().cancel(true));

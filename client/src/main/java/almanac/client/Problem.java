@@ -18,6 +18,10 @@ public record Problem(int status, JsonNode json) implements Reply {
         return of(0, "no_reply", message);
     }
 
+    static Problem interrupted() {
+        return of(0, "interrupted", "The thread was interrupted while it waited for the reply.");
+    }
+
     public String code() {
         return detail("code").asString("");
     }

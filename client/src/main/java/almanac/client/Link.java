@@ -1,0 +1,250 @@
+package almanac.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/** One pipelined connection to a serving node, from connecting to closed. Only its lane's thread touches it. */
+final class Link extends ChannelInboundHandlerAdapter {
+    private static final int GREETING_COMMANDS = 2;
+    private static final long GREETING_MILLIS = 2000;
+    private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private enum State {
+        /** A frozen process still accepts connections, so no lookup is sent before the greeting is answered. */
+        GREETING,
+        READY,
+        /** Its lookups have been sent elsewhere too. It gets no more until it has answered all that it owes. */
+        OVERDUE,
+        CLOSED
+    }
+
+    private record Sent(PendingLookup lookup, long atNanos) {}
+
+    private final Lane lane;
+    private final Routes.Target target;
+    private final Channel channel;
+    private final RespReader reader = new RespReader();
+    private final Queue<Sent> owed = new ArrayDeque<>();
+    private State state = State.GREETING;
+    private int greetingsOwed = GREETING_COMMANDS;
+    private @Nullable ByteBuf unflushed;
+    private int silentTicks;
+    private long closedAtNanos;
+    private @Nullable Problem failure;
+
+    Link(Lane lane, Routes.Target target, EventLoop loop, String token) {
+        this.lane = lane;
+        this.target = target;
+        ChannelFuture connected = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .disableResolver()
+                .option(ChannelOption.TCP_NODELAY, true)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel fresh) throws NoSuchAlgorithmException {
+                        if (target.tls()) {
+                            fresh.pipeline().addLast(new SslHandler(tlsEngine(target.address())));
+                        }
+                        fresh.pipeline().addLast(Link.this);
+                    }
+                })
+                .connect(target.address());
+        channel = connected.channel();
+        connected.addListener(attempt -> {
+            if (attempt.isSuccess()) {
+                greet(token);
+            } else {
+                close("can't be reached: " + attempt.cause().getMessage());
+            }
+        });
+        loop.schedule(
+                () -> {
+                    if (state == State.GREETING) {
+                        close("did not answer a new connection");
+                    }
+                },
+                GREETING_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private static SSLEngine tlsEngine(InetSocketAddress address) throws NoSuchAlgorithmException {
+        SSLEngine engine = SSLContext.getDefault().createSSLEngine(address.getHostString(), address.getPort());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        return engine;
+    }
+
+    /** The node must not wait for a version, or every lookup behind that one would wait too. */
+    private void greet(String token) {
+        ByteBuf greeting = channel.alloc().ioBuffer();
+        RespCommand.of("AUTH", token).writeTo(greeting);
+        RespCommand.of("WAITMS", "0").writeTo(greeting);
+        channel.writeAndFlush(greeting, channel.voidPromise());
+    }
+
+    Routes.Target target() {
+        return target;
+    }
+
+    boolean isReady() {
+        return state == State.READY;
+    }
+
+    boolean isDueForReconnect() {
+        return state == State.CLOSED && System.nanoTime() - closedAtNanos > RECONNECT_NANOS;
+    }
+
+    /** Why it closed, if it has. */
+    @Nullable
+    Problem failure() {
+        return failure;
+    }
+
+    /** Lookups that are queued on the lane's thread together leave in one write. */
+    void send(PendingLookup lookup) {
+        if (unflushed == null) {
+            unflushed = channel.alloc().ioBuffer(Math.max(4096, lookup.command.length()));
+            channel.eventLoop().execute(this::flush);
+        }
+        lookup.command.writeTo(unflushed);
+        lookup.sentOn.add(this);
+        owed.add(new Sent(lookup, System.nanoTime()));
+    }
+
+    private void flush() {
+        ByteBuf bytes = Objects.requireNonNull(unflushed);
+        unflushed = null;
+        channel.writeAndFlush(bytes, channel.voidPromise());
+    }
+
+    /**
+     * Looks for a node that has fallen silent, and returns whether any reply is owed. Silence is counted in ticks, with a
+     * read between any two, so a pause of this process is not held against the node.
+     */
+    boolean tick(long nowNanos, LookupOptions options) {
+        Sent oldest = owed.peek();
+        if (oldest == null) {
+            return false;
+        }
+        long ageNanos = nowNanos - oldest.atNanos();
+        silentTicks++;
+        if (state == State.READY && (silentTicks > Lane.TICKS_OF_PATIENCE || ageNanos > options.lateNanos())) {
+            state = State.OVERDUE;
+            owed.forEach(sent -> lane.stopCountingOn(this, sent.lookup()));
+        } else if (state == State.OVERDUE && ageNanos > options.deadline().toNanos()) {
+            close("stopped answering");
+        }
+        return true;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        reader.append(bytes);
+        bytes.release();
+        silentTicks = 0;
+        while (state != State.CLOSED) {
+            Sent oldest = owed.peek();
+            RespReader.Answer answer = reader.next(oldest == null ? 0 : oldest.lookup().keys);
+            if (answer == null) {
+                refuseEndlessReply(oldest);
+                return;
+            } else if (oldest == null) {
+                greeted(answer);
+            } else {
+                answered(answer);
+            }
+        }
+    }
+
+    private void greeted(RespReader.Answer answer) {
+        if (answer instanceof RespReader.Failed failed) {
+            close(failed.problem());
+            return;
+        }
+        RespCursor.check(state == State.GREETING);
+        if (--greetingsOwed == 0) {
+            state = State.READY;
+        }
+    }
+
+    private void answered(RespReader.Answer answer) {
+        RespCursor.check(!(answer instanceof RespReader.Accepted));
+        PendingLookup lookup = owed.remove().lookup();
+        lookup.sentOn.remove(this);
+        if (owed.isEmpty()) {
+            state = State.READY;
+        }
+        if (answer instanceof RespReader.Found found) {
+            lane.found(this, lookup, found.rows());
+        } else if (answer instanceof RespReader.Failed failed) {
+            lane.failed(this, lookup, failed.problem());
+        }
+    }
+
+    private void refuseEndlessReply(@Nullable Sent oldest) {
+        if (reader.buffered() > RespReader.MAX_REPLY_BYTES) {
+            if (oldest != null) {
+                lane.failed(
+                        this,
+                        oldest.lookup(),
+                        Problem.of(
+                                0,
+                                "too_large",
+                                "The reply is over " + RespReader.MAX_REPLY_BYTES
+                                        + " bytes. Look up fewer keys at a time."));
+            }
+            close("sent a reply that is too long");
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        close("closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close("failed: " + cause.getMessage());
+    }
+
+    void close(String reason) {
+        close(Problem.noReply("Node " + target.node() + " " + reason + "."));
+    }
+
+    private void close(Problem problem) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        state = State.CLOSED;
+        failure = problem;
+        closedAtNanos = System.nanoTime();
+        channel.close();
+        for (Sent sent = owed.poll(); sent != null; sent = owed.poll()) {
+            sent.lookup().sentOn.remove(this);
+            lane.stopCountingOn(this, sent.lookup());
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package almanac.client;
+
+import java.time.Duration;
+
+/**
+ * The settings of {@link Lookups}. Start from {@link #DEFAULT}.
+ *
+ * @param deadline how long a lookup keeps trying, which includes waiting for a copy to reach its version
+ * @param patience how long a copy may be silent before its lookups are also sent to another
+ * @param maxPendingKeys how many keys may await answers; a lookup past this fails at once
+ * @param threads how many threads do the network's work, each with its own connections
+ */
+public record LookupOptions(Duration deadline, Duration patience, int maxPendingKeys, int threads) {
+    public static final LookupOptions DEFAULT =
+            new LookupOptions(Duration.ofSeconds(2), Duration.ofMillis(10), 200_000, 1);
+
+    public LookupOptions {
+        if (deadline.toMillis() <= 0 || patience.toMillis() <= 0 || maxPendingKeys <= 0 || threads <= 0) {
+            throw new IllegalArgumentException("Times must be at least 1 ms, and counts at least 1.");
+        }
+    }
+
+    public LookupOptions withDeadline(Duration value) {
+        return new LookupOptions(value, patience, maxPendingKeys, threads);
+    }
+
+    public LookupOptions withPatience(Duration value) {
+        return new LookupOptions(deadline, value, maxPendingKeys, threads);
+    }
+
+    public LookupOptions withMaxPendingKeys(int value) {
+        return new LookupOptions(deadline, patience, value, threads);
+    }
+
+    public LookupOptions withThreads(int value) {
+        return new LookupOptions(deadline, patience, maxPendingKeys, value);
+    }
+
+    /** The age at which a lookup is late, even if its copy is still answering others. */
+    long lateNanos() {
+        return deadline.toNanos() / 4;
+    }
+}

@@ -1,0 +1,106 @@
+package almanac.client;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The fast way to read: pipelined, straight to a node that holds a copy, and around any node that is dead, frozen or
+ * behind. Like the {@link Almanac} that it came from, it reads that client's writes, and a lookup never sees an older
+ * version than one that ended before it began. Share one between all threads.
+ *
+ * <p>Futures complete on a network thread. Don't block in their callbacks.
+ */
+public final class Lookups implements AutoCloseable {
+    private final LookupOptions options;
+    private final SeenVersions seen;
+    private final Routes routes;
+    private final EventLoopGroup threads;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final AtomicInteger pendingKeys = new AtomicInteger();
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    Lookups(Almanac almanac, String token, SeenVersions seen, LookupOptions options) {
+        this.options = options;
+        this.seen = seen;
+        this.routes = new Routes(almanac);
+        this.threads = new MultiThreadIoEventLoopGroup(
+                options.threads(), new DefaultThreadFactory("almanac-lookups", true), NioIoHandler.newFactory());
+        for (int i = 0; i < options.threads(); i++) {
+            lanes.add(new Lane(threads.next(), token, options, routes, seen, pendingKeys));
+        }
+    }
+
+    public Rows get(TableName table, String... keys) {
+        return get(new Query(table, List.of(keys)));
+    }
+
+    public Rows get(Query query) {
+        return await(getAsync(query));
+    }
+
+    /** Looks up in many tables at once, and throws if any fails. To let each fail alone, use {@link #getAsync}. */
+    public List<Rows> getAll(List<Query> queries) {
+        List<CompletableFuture<Rows>> started =
+                queries.stream().map(this::getAsync).toList();
+        return started.stream().map(this::await).toList();
+    }
+
+    /** Never blocks. The future fails with a {@link RefusedException} or an {@link UnavailableException}. */
+    public CompletableFuture<Rows> getAsync(Query query) {
+        PendingLookup lookup;
+        try {
+            lookup =
+                    new PendingLookup(query, seen.atLeast(query.table(), query.minVersion()), routes.of(query.table()));
+        } catch (RefusedException pastLimit) {
+            return CompletableFuture.failedFuture(pastLimit);
+        }
+        if (pendingKeys.addAndGet(lookup.keys) > options.maxPendingKeys()) {
+            pendingKeys.addAndGet(-lookup.keys);
+            return CompletableFuture.failedFuture(new UnavailableException(Problem.of(
+                    0,
+                    "too_many_requests",
+                    "At most " + options.maxPendingKeys()
+                            + " keys may await answers. Slow down, or raise maxPendingKeys.")));
+        }
+        lanes.get(ThreadLocalRandom.current().nextInt(lanes.size())).submit(lookup);
+        return lookup.result;
+    }
+
+    private Rows await(CompletableFuture<Rows> result) {
+        for (EventExecutor thread : threads) {
+            if (thread.inEventLoop()) {
+                throw new IllegalStateException("A lookup's callback can't wait for another lookup. Use getAsync.");
+            }
+        }
+        try {
+            return result.get();
+        } catch (ExecutionException failed) {
+            throw (AlmanacClientException) Objects.requireNonNull(failed.getCause());
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new UnavailableException(Problem.interrupted());
+        }
+    }
+
+    /** Closes the connections. Lookups that are still unanswered fail. */
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            routes.close();
+            lanes.forEach(Lane::close);
+            threads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+}

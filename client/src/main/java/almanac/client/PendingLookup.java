@@ -1,0 +1,64 @@
+package almanac.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A lookup on its way. The caller's thread makes it; after that it belongs to one {@link Lane}. */
+final class PendingLookup {
+    private static final int MAX_KEYS = 10_000;
+    private static final int MAX_KEY_BYTES = 2 << 10;
+    private static final int MAX_COMMAND_BYTES = 16 << 20;
+
+    final TableName table;
+    final int keys;
+    final long minVersion;
+    final RespCommand command;
+    final Routes.Route route;
+    final long startedAtNanos = System.nanoTime();
+    final CompletableFuture<Rows> result = new CompletableFuture<>();
+
+    /** The links that owe it a reply. */
+    final List<Link> sentOn = new ArrayList<>(1);
+    /** The link that it counts on, or null while it waits for one. */
+    @Nullable
+    Link current;
+
+    @Nullable
+    Problem lastProblem;
+
+    int tries;
+    int pauses;
+    boolean settled;
+
+    /** Limits are checked here, since a node may answer an oversized command by closing a connection that others share. */
+    PendingLookup(Query query, long minVersion, Routes.Route route) {
+        this.table = query.table();
+        this.keys = query.keys().size();
+        this.minVersion = minVersion;
+        this.route = route;
+        if (keys == 0) {
+            throw new RefusedException(Problem.of(0, "invalid_request", "A lookup needs at least one key."));
+        }
+        checkLimit(keys <= MAX_KEYS, "A lookup may have " + MAX_KEYS + " keys. Split it.");
+        command = new RespCommand(3 + keys);
+        command.add("LOOKUP");
+        command.add(table.toString());
+        command.add(Long.toString(minVersion));
+        for (String key : query.keys()) {
+            checkLimit(
+                    command.add(key) <= MAX_KEY_BYTES,
+                    "A key may have " + MAX_KEY_BYTES + " bytes. Leave longer ones out.");
+            checkLimit(
+                    command.length() <= MAX_COMMAND_BYTES,
+                    "A lookup may have " + MAX_COMMAND_BYTES + " bytes. Split it.");
+        }
+    }
+
+    private static void checkLimit(boolean within, String message) {
+        if (!within) {
+            throw new RefusedException(Problem.of(0, "too_large", message));
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package almanac.client;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts one connection's bytes into replies. It resumes a long reply at its last whole row. Not thread-safe. */
+final class RespReader {
+    /** A reply: {@code Found} for a lookup, {@code Accepted} for any other command, or {@code Failed}. */
+    sealed interface Answer {}
+
+    record Found(Rows rows) implements Answer {}
+
+    record Accepted() implements Answer {}
+
+    record Failed(Problem problem) implements Answer {}
+
+    static final int MAX_REPLY_BYTES = 256 << 20;
+    private static final int IDLE_BYTES = 128 << 10;
+    private static final int LABELS = 3;
+    private static final int REMEMBERED_HEADERS = 256;
+    private static final int REMEMBERED_HEADER_BYTES = 4 << 10;
+
+    private record Header(byte[] bytes, List<String> columns) {}
+
+    /** A reply whose rows are still arriving. Offsets count from its first byte. */
+    private static final class Partial {
+        final long version;
+        final boolean stale;
+        final List<String> columns;
+        final int[] firstValueAt;
+        int rowsRead;
+        int bytesRead;
+
+        Partial(long version, boolean stale, List<String> columns, int keys, int bytesRead) {
+            this.version = version;
+            this.stale = stale;
+            this.columns = columns;
+            this.firstValueAt = new int[keys];
+            this.bytesRead = bytesRead;
+        }
+    }
+
+    /** Every reply repeats its column names, so recent ones are decoded only once. */
+    private final @Nullable Header[] headers = new Header[REMEMBERED_HEADERS];
+
+    private byte[] buffer = new byte[IDLE_BYTES];
+    private int start;
+    private int end;
+    private @Nullable Partial partial;
+
+    void append(ByteBuf bytes) {
+        int length = bytes.readableBytes();
+        if (start == end || end + length > buffer.length) {
+            int needed = buffered() + length;
+            boolean resize = needed > buffer.length || (needed <= IDLE_BYTES && buffer.length > 8 * IDLE_BYTES);
+            byte[] target = resize ? new byte[Math.max(IDLE_BYTES, needed + needed / 2)] : buffer;
+            System.arraycopy(buffer, start, target, 0, buffered());
+            buffer = target;
+            end -= start;
+            start = 0;
+        }
+        bytes.readBytes(buffer, end, length);
+        end += length;
+    }
+
+    int buffered() {
+        return end - start;
+    }
+
+    /**
+     * The next reply, or null until all of it is here.
+     *
+     * @param keys how many rows it must hold if it answers a lookup
+     */
+    @Nullable
+    Answer next(int keys) {
+        if (start == end) {
+            return null;
+        }
+        try {
+            if (partial == null) {
+                RespCursor cursor = new RespCursor(buffer, start, end);
+                if (cursor.peek() != '*') {
+                    return status(cursor);
+                }
+                partial = labels(cursor, keys);
+            }
+            return rows(partial);
+        } catch (RespCursor.Incomplete moreToCome) {
+            return null;
+        }
+    }
+
+    private Answer status(RespCursor cursor) {
+        byte type = cursor.peek();
+        RespCursor.check(type == '+' || type == '-');
+        String line = cursor.line();
+        start = cursor.position();
+        if (type == '+') {
+            return new Accepted();
+        }
+        int space = line.indexOf(' ');
+        String code = space < 0 ? line : line.substring(0, space);
+        return new Failed(Problem.of(0, code.toLowerCase(Locale.ROOT), line.substring(space + 1)));
+    }
+
+    private Partial labels(RespCursor cursor, int keys) {
+        RespCursor.check(cursor.number('*') == LABELS + (long) keys);
+        long version = cursor.number(':');
+        boolean stale = cursor.number(':') != 0;
+        int headerAt = cursor.position();
+        cursor.skipStrings(cursor.number('*'));
+        return new Partial(version, stale, columns(headerAt, cursor.position()), keys, cursor.position() - start);
+    }
+
+    private List<String> columns(int from, int to) {
+        int hash = 0;
+        for (int at = from; at < to; at++) {
+            hash = 31 * hash + buffer[at];
+        }
+        int slot = Math.floorMod(hash, headers.length);
+        Header known = headers[slot];
+        if (known != null && Arrays.equals(known.bytes(), 0, known.bytes().length, buffer, from, to)) {
+            return known.columns();
+        }
+        RespCursor cursor = new RespCursor(buffer, from, to);
+        String[] names = new String[(int) cursor.number('*')];
+        Arrays.setAll(names, unused -> cursor.string());
+        List<String> columns = List.of(names);
+        if (to - from <= REMEMBERED_HEADER_BYTES) {
+            headers[slot] = new Header(Arrays.copyOfRange(buffer, from, to), columns);
+        }
+        return columns;
+    }
+
+    private Answer rows(Partial reply) {
+        RespCursor cursor = new RespCursor(buffer, start + reply.bytesRead, end);
+        while (reply.rowsRead < reply.firstValueAt.length) {
+            // Nil may be written as a string or as an array.
+            boolean array = cursor.peek() == '*';
+            long values = cursor.number(array ? '*' : '$');
+            RespCursor.check(values == -1 || (array && values == reply.columns.size()));
+            reply.firstValueAt[reply.rowsRead] = values == -1 ? Rows.ABSENT : cursor.position() - start;
+            cursor.skipStrings(values);
+            reply.rowsRead++;
+            reply.bytesRead = cursor.position() - start;
+        }
+        byte[] bytes = Arrays.copyOfRange(buffer, start, cursor.position());
+        start = cursor.position();
+        partial = null;
+        return new Found(new Rows(reply.version, reply.stale, reply.columns, bytes, reply.firstValueAt));
+    }
+}

@@ -1,0 +1,132 @@
+package almanac.client;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A serving node's RESP port. Every table has the columns key and node, and every key but "absent" has a row. */
+final class FakeCopy implements AutoCloseable {
+    final String id;
+    /** Each lookup that it has read, as its words. */
+    final List<List<String>> lookups = new CopyOnWriteArrayList<>();
+
+    volatile long version = 1;
+    volatile boolean stale;
+    volatile String error = "";
+
+    private final ServerSocket server =
+            Ports.bindFree(address -> new ServerSocket(address.getPort(), 50, address.getAddress()));
+    private final List<Socket> connections = new CopyOnWriteArrayList<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private volatile CompletableFuture<Void> awake = CompletableFuture.completedFuture(null);
+    private volatile boolean dead;
+
+    FakeCopy(String id) {
+        this.id = id;
+        threads.submit(this::accept);
+    }
+
+    int port() {
+        return server.getLocalPort();
+    }
+
+    void freeze() {
+        awake = new CompletableFuture<>();
+    }
+
+    void kill() throws IOException {
+        dead = true;
+        for (Socket connection : connections) {
+            connection.close();
+        }
+    }
+
+    void revive() {
+        dead = false;
+        awake.complete(null);
+    }
+
+    private Void accept() throws IOException {
+        while (true) {
+            Socket connection = server.accept();
+            connections.add(connection);
+            threads.submit(() -> serve(connection));
+        }
+    }
+
+    private Void serve(Socket connection) throws IOException {
+        try (connection) {
+            connection.setTcpNoDelay(true);
+            InputStream in = new BufferedInputStream(connection.getInputStream());
+            while (!dead) {
+                List<String> words = new ArrayList<>();
+                for (int left = length(in); left > 0; left--) {
+                    words.add(new String(in.readNBytes(length(in)), StandardCharsets.UTF_8));
+                    in.skipNBytes(2);
+                }
+                if (words.get(0).equals("LOOKUP")) {
+                    lookups.add(words);
+                }
+                awake.join();
+                connection.getOutputStream().write(answer(words).getBytes(StandardCharsets.UTF_8));
+            }
+            return null;
+        }
+    }
+
+    private static int length(InputStream in) throws IOException {
+        in.skipNBytes(1);
+        int length = 0;
+        for (int digit = in.read(); digit >= '0'; digit = in.read()) {
+            length = 10 * length + digit - '0';
+        }
+        in.skipNBytes(1);
+        return length;
+    }
+
+    private String answer(List<String> words) {
+        if (words.equals(List.of("AUTH", "secret"))) {
+            return "+OK\r\n";
+        } else if (words.equals(List.of("WAITMS", "0"))) {
+            return "+OK\r\n";
+        } else if (!words.get(0).equals("LOOKUP")) {
+            return "-UNAUTHORIZED no\r\n";
+        } else if (!error.isEmpty()) {
+            return "-" + error + " because\r\n";
+        }
+        long current = version;
+        if (current < Long.parseLong(words.get(2))) {
+            return "-VERSION_NOT_REACHED behind\r\n";
+        }
+        StringBuilder reply =
+                new StringBuilder("*" + words.size() + "\r\n:" + current + "\r\n:" + (stale ? 1 : 0) + "\r\n");
+        reply.append(array(List.of("key", "node")));
+        words.subList(3, words.size())
+                .forEach(key -> reply.append(key.equals("absent") ? "$-1\r\n" : array(List.of(key, id))));
+        return reply.toString();
+    }
+
+    static String array(List<String> values) {
+        StringBuilder array = new StringBuilder("*" + values.size() + "\r\n");
+        values.forEach(
+                value -> array.append("$" + value.getBytes(StandardCharsets.UTF_8).length + "\r\n" + value + "\r\n"));
+        return array.toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+        kill();
+        awake.complete(null);
+        threads.shutdownNow();
+    }
+}

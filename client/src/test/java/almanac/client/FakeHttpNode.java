@@ -1,0 +1,111 @@
+package almanac.client;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** An HTTP node that records requests and answers them as a test tells it to. */
+final class FakeHttpNode implements AutoCloseable {
+    record Request(String method, String target, Headers headers, String body) {
+        String line() {
+            return (method + " " + target + " " + body).strip();
+        }
+
+        String key() {
+            return headers.getFirst("Idempotency-Key");
+        }
+    }
+
+    record Answer(int status, String body, Map<String, String> headers) {
+        /** Closes the connection without a reply. */
+        static final Answer HANG_UP = new Answer(-1, "", Map.of());
+        /** From here on the node answers nothing, not even a probe. */
+        static final Answer FREEZE = new Answer(-2, "", Map.of());
+
+        static Answer ok(String json) {
+            return new Answer(200, json.replace('\'', '"'), Map.of());
+        }
+
+        static Answer error(int status, String code) {
+            return new Answer(status, Problem.of(status, code, "because").json().toString(), Map.of());
+        }
+
+        Answer with(String header, String value) {
+            Map<String, String> more = new HashMap<>(headers);
+            more.put(header, value);
+            return new Answer(status, body, more);
+        }
+    }
+
+    final List<Request> requests = new CopyOnWriteArrayList<>();
+    final Semaphore probes = new Semaphore(0);
+    private final HttpServer server = Ports.bindFree(address -> HttpServer.create(address, 0));
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final Function<Request, Answer> script;
+    private volatile boolean frozen;
+
+    FakeHttpNode(Function<Request, Answer> script) {
+        this.script = script;
+        server.setExecutor(threads);
+        server.createContext("/", this::handle);
+        server.start();
+    }
+
+    URI url() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    private void handle(HttpExchange exchange) throws IOException {
+        if (frozen) {
+            return;
+        }
+        String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        Request request = new Request(
+                exchange.getRequestMethod(), exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body);
+        if (request.target().equals("/health")) {
+            probes.release();
+            reply(exchange, Answer.ok("{}"));
+            return;
+        }
+        requests.add(request);
+        Answer answer = script.apply(request);
+        if (answer.equals(Answer.FREEZE)) {
+            frozen = true;
+        } else if (answer.equals(Answer.HANG_UP)) {
+            exchange.close();
+        } else {
+            reply(exchange, answer);
+        }
+    }
+
+    private static void reply(HttpExchange exchange, Answer answer) throws IOException {
+        byte[] bytes = answer.body().getBytes(StandardCharsets.UTF_8);
+        answer.headers().forEach(exchange.getResponseHeaders()::set);
+        // A script may promise more bytes than it has, to cut a reply short.
+        long length = Long.parseLong(answer.headers().getOrDefault("Promised-Bytes", "" + bytes.length));
+        exchange.getResponseHeaders().set("Connection", "close");
+        exchange.sendResponseHeaders(answer.status(), length);
+        try (OutputStream out = exchange.getResponseBody()) {
+            out.write(bytes);
+            out.flush();
+        }
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,242 @@
+package almanac.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import almanac.client.FakeHttpNode.Answer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class LookupsTest {
+    private static final TableName PRICES = TableName.parse("acme/prices");
+    private static final LookupOptions HEDGING = LookupOptions.DEFAULT.withDeadline(Duration.ofMinutes(10));
+    /** Never hedges, so a busy machine can't change where a lookup goes. */
+    private static final LookupOptions PATIENT = HEDGING.withPatience(Duration.ofMinutes(1));
+
+    private final List<FakeCopy> copies = List.of(new FakeCopy("a"), new FakeCopy("b"), new FakeCopy("c"));
+    private final Map<String, List<String>> placement =
+            new ConcurrentHashMap<>(Map.of("acme/prices", List.of("a", "b"), "acme/hosts", List.of("c")));
+    private final FakeHttpNode http =
+            new FakeHttpNode(request -> Answer.ok(request.method().equals("GET") ? placementJson() : "{'version': 5}"));
+    private final Almanac almanac = Almanac.connect(http.url().toString(), "secret");
+    private Lookups lookups;
+
+    private String placementJson() {
+        return Json.tree(Map.of(
+                        "tables",
+                        placement,
+                        "nodes",
+                        copies.stream()
+                                .map(copy ->
+                                        Map.of("id", copy.id, "url", "http://127.0.0.1:1", "resp_port", copy.port()))
+                                .toList()))
+                .toString();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        lookups.close();
+        http.close();
+        for (FakeCopy copy : copies) {
+            copy.close();
+        }
+    }
+
+    private static void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.currentThread().isInterrupted()).as("timed out").isFalse();
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    private FakeCopy answeringCopy(TableName table) {
+        String id = lookups.get(table, "k").value(0, "node");
+        return copies.stream().filter(copy -> copy.id.equals(id)).findFirst().orElseThrow();
+    }
+
+    private static Query query(String key) {
+        return new Query(PRICES, List.of(key));
+    }
+
+    @Test
+    void eachTableIsAskedOfItsOwnCopies() {
+        lookups = almanac.openLookups(PATIENT);
+        List<Rows> answers = lookups.getAll(List.of(
+                new Query(PRICES, List.of("é\r\n", "absent")), new Query(TableName.parse("acme/hosts"), List.of("h"))));
+
+        assertThat(answers.get(0).value(0, "key")).isEqualTo("é\r\n");
+        assertThat(answers.get(0).value(0, "node")).isIn("a", "b");
+        assertThat(answers.get(0).found(1)).isFalse();
+        assertThat(answers.get(1).row(0)).contains(Map.of("key", "h", "node", "c"));
+    }
+
+    @Test
+    void everyCallerGetsItsOwnRowsWhileCopiesFreezeAndDie() throws IOException {
+        lookups = almanac.openLookups(HEDGING.withThreads(2));
+        Random random = new Random(2);
+        for (int round = 0; round < 10; round++) {
+            FakeCopy victim = answeringCopy(PRICES);
+            victim.freeze();
+            List<CompletableFuture<Rows>> answers = IntStream.range(0, 500)
+                    .parallel()
+                    .mapToObj(i -> lookups.getAsync(query("k" + i)))
+                    .toList();
+            if (random.nextBoolean()) {
+                victim.kill();
+            }
+            for (int i = 0; i < answers.size(); i++) {
+                assertThat(answers.get(i).join().row(0).orElseThrow())
+                        .containsEntry("key", "k" + i)
+                        .doesNotContainValue(victim.id);
+            }
+            victim.revive();
+        }
+    }
+
+    @Test
+    void frozenCopyGetsNoMoreLookupsUntilItWakes() {
+        lookups = almanac.openLookups(HEDGING);
+        FakeCopy a = copies.get(0);
+        a.version = 2;
+        lookups.get(new Query(PRICES, List.of("k"), 2));
+        a.freeze();
+        copies.get(1).version = 2;
+        for (int i = 0; i < 50; i++) {
+            assertThat(lookups.get(PRICES, "frozen").value(0, "node")).isEqualTo("b");
+        }
+
+        copies.get(1).freeze();
+        a.revive();
+        assertThat(answeringCopy(PRICES)).isSameAs(a);
+        assertThat(a.lookups).filteredOn(words -> words.contains("frozen")).hasSizeLessThan(2);
+    }
+
+    @Test
+    void ownWriteIsAwaitedWithoutHoldingUpOtherTables() {
+        placement.put("acme/other", List.of("a", "b"));
+        lookups = almanac.openLookups(PATIENT);
+        almanac.table(PRICES).delete("k");
+
+        CompletableFuture<Rows> afterWrite = lookups.getAsync(query("k"));
+        await(() -> !copies.get(0).lookups.isEmpty() && !copies.get(1).lookups.isEmpty());
+        assertThat(lookups.get(TableName.parse("acme/other"), "k").version()).isEqualTo(1);
+        assertThat(afterWrite).isNotDone();
+
+        copies.get(1).version = 5;
+        assertThat(afterWrite.join().version()).isEqualTo(5);
+    }
+
+    @Test
+    void readsDoNotGoBackWhenTheNewestCopyDies() throws IOException {
+        lookups = almanac.openLookups(PATIENT);
+        copies.get(0).version = 9;
+        assertThat(lookups.get(new Query(PRICES, List.of("k"), 2)).version()).isEqualTo(9);
+        copies.get(0).kill();
+
+        CompletableFuture<Rows> later = lookups.getAsync(query("later"));
+        await(() -> copies.get(1).lookups.contains(List.of("LOOKUP", "acme/prices", "9", "later")));
+        assertThat(later).isNotDone();
+        copies.get(1).version = 9;
+        assertThat(later.join().version()).isEqualTo(9);
+    }
+
+    @Test
+    void staleCopyIsLeftForAFreshOne() {
+        lookups = almanac.openLookups(PATIENT);
+        FakeCopy cutOff = answeringCopy(PRICES);
+        cutOff.stale = true;
+        await(() -> !lookups.get(PRICES, "k").stale());
+        assertThat(answeringCopy(PRICES)).isNotSameAs(cutOff);
+    }
+
+    @Test
+    void newTableIsForwardedUntilItsCopiesAreKnown() {
+        lookups = almanac.openLookups(PATIENT);
+        TableName fresh = TableName.parse("acme/fresh");
+        placement.put(fresh.toString(), List.of("c"));
+        assertThat(lookups.get(fresh, "k").found(0)).isTrue();
+
+        await(() -> Stream.generate(() -> answeringCopy(fresh).id).limit(30).allMatch("c"::equals));
+        assertThat(http.requests).anyMatch(request -> request.target().endsWith("?table=acme%2Ffresh"));
+    }
+
+    @Test
+    void tableIsFoundAgainWhenAllItsKnownCopiesAreGone() throws IOException {
+        lookups = almanac.openLookups(HEDGING.withDeadline(Duration.ofSeconds(8)));
+        copies.get(0).kill();
+        copies.get(1).kill();
+        assertThat(answeringCopy(PRICES).id).isEqualTo("c");
+    }
+
+    @Test
+    void refusalIsFinalButUnavailabilityIsNot() {
+        lookups = almanac.openLookups(PATIENT);
+        FakeCopy first = answeringCopy(PRICES);
+        first.error = "UNAVAILABLE";
+        assertThat(answeringCopy(PRICES)).isNotSameAs(first);
+
+        copies.forEach(copy -> copy.error = "TABLE_NOT_FOUND");
+        assertThat(catchThrowableOfType(RefusedException.class, () -> lookups.get(PRICES, "k"))
+                        .code())
+                .isEqualTo("table_not_found");
+    }
+
+    @Test
+    void lookupFailsAtItsDeadlineWhenEveryNodeIsFrozen() {
+        lookups = almanac.openLookups(LookupOptions.DEFAULT.withDeadline(Duration.ofMillis(200)));
+        copies.forEach(FakeCopy::freeze);
+        assertThatThrownBy(() -> lookups.get(PRICES, "k")).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void lookupsPastTheBoundFailAtOnceAndRoomReturns() {
+        lookups = almanac.openLookups(PATIENT.withMaxPendingKeys(2));
+        copies.forEach(FakeCopy::freeze);
+        CompletableFuture<Rows> held = lookups.getAsync(new Query(PRICES, List.of("1", "2")));
+        assertThat(catchThrowableOfType(UnavailableException.class, () -> lookups.get(PRICES, "3"))
+                        .code())
+                .isEqualTo("too_many_requests");
+
+        copies.forEach(FakeCopy::revive);
+        assertThat(held.join().size()).isEqualTo(2);
+        assertThat(lookups.get(PRICES, "3", "4").size()).isEqualTo(2);
+    }
+
+    @Test
+    void oversizedLookupNeverReachesTheSharedConnection() {
+        lookups = almanac.openLookups(PATIENT);
+        assertThatThrownBy(() -> lookups.get(PRICES, "x".repeat(2049))).isInstanceOf(RefusedException.class);
+        assertThatThrownBy(() -> lookups.get(new Query(PRICES, Collections.nCopies(10_001, "k"))))
+                .isInstanceOf(RefusedException.class);
+        assertThat(copies).allMatch(copy -> copy.lookups.isEmpty());
+    }
+
+    @Test
+    void closingFailsEveryUnansweredLookup() {
+        lookups = almanac.openLookups(PATIENT);
+        answeringCopy(PRICES);
+        copies.forEach(FakeCopy::freeze);
+        CompletableFuture<Rows> sent = lookups.getAsync(query("k"));
+        CompletableFuture<Rows> unsent = lookups.getAsync(new Query(TableName.parse("acme/hosts"), List.of("k")));
+        lookups.close();
+
+        assertThatThrownBy(sent::join).hasCauseInstanceOf(UnavailableException.class);
+        assertThatThrownBy(unsent::join).hasCauseInstanceOf(UnavailableException.class);
+        assertThatThrownBy(() -> lookups.get(PRICES, "k")).isInstanceOf(UnavailableException.class);
+    }
+}

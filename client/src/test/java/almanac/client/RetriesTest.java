@@ -1,0 +1,212 @@
+package almanac.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import almanac.client.FakeHttpNode.Answer;
+import almanac.client.FakeHttpNode.Request;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RetriesTest {
+    private static final Answer SAVED = Answer.ok("{'version': 7}");
+    private static final ClientOptions PATIENT = ClientOptions.DEFAULT.withPatience(Duration.ofMinutes(1));
+    private static final ClientOptions HASTY = ClientOptions.DEFAULT.withPatience(Duration.ofMillis(100));
+
+    private final List<FakeHttpNode> nodes = new ArrayList<>();
+    private final List<Request> requests = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(FakeHttpNode::close);
+    }
+
+    /** Three nodes that between them give these answers in order, and then the last one for ever. */
+    private Table answering(ClientOptions options, Answer... answers) {
+        AtomicInteger next = new AtomicInteger();
+        for (int i = 0; i < 3; i++) {
+            nodes.add(new FakeHttpNode(request -> {
+                requests.add(request);
+                return answers[Math.min(next.getAndIncrement(), answers.length - 1)];
+            }));
+        }
+        return Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", options)
+                .table("acme/prices");
+    }
+
+    @Test
+    void openOutcomesAreRetriedUnderOneKeyOnOtherNodes() {
+        Table table = answering(
+                PATIENT,
+                Answer.error(503, "unavailable"),
+                Answer.error(408, "request_timeout"),
+                Answer.error(429, "too_many_requests"),
+                new Answer(502, "<html>", Map.of()),
+                Answer.HANG_UP,
+                SAVED);
+
+        assertThat(table.put("a", Map.of("price", "1")).version()).isEqualTo(7);
+
+        assertThat(requests)
+                .hasSize(6)
+                .extracting(Request::key)
+                .doesNotContainNull()
+                .containsOnly(requests.get(0).key());
+        assertThat(nodes).allSatisfy(node -> assertThat(node.requests).isNotEmpty());
+    }
+
+    @Test
+    void eachWriteHasItsOwnKey() {
+        Table table = answering(PATIENT, SAVED);
+        table.delete("a");
+        table.delete("a");
+        assertThat(requests).hasSize(2).extracting(Request::key).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void refusalIsFinal() {
+        Table table = answering(PATIENT, Answer.error(412, "row_changed"));
+        RefusedException refused = catchThrowableOfType(RefusedException.class, () -> table.delete("a"));
+        assertThat(refused.code()).isEqualTo("row_changed");
+        assertThat(refused.problem().status()).isEqualTo(412);
+        assertThat(requests).hasSize(1);
+    }
+
+    @Test
+    void writeThatIsNeverSettledNamesItsKey() {
+        Table table = answering(PATIENT.withDeadline(Duration.ofMillis(200)), Answer.error(503, "unavailable"));
+        WriteOptions keyed = WriteOptions.DEFAULT.idempotencyKey("mine");
+        assertThat(catchThrowableOfType(OutcomeUnknownException.class, () -> table.delete("a", keyed))
+                        .idempotencyKey())
+                .isEqualTo("mine");
+        assertThatThrownBy(() -> table.get("a")).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void tokenRevokedBetweenAttemptsLeavesTheOutcomeUnknown() {
+        Table table = answering(PATIENT, Answer.HANG_UP, Answer.error(401, "unauthorized"));
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void frozenNodeIsRacedUnderTheSameKey() {
+        Table table = answering(HASTY, Answer.FREEZE, SAVED);
+        assertThat(table.delete("a").version()).isEqualTo(7);
+        assertThat(requests)
+                .extracting(Request::key)
+                .containsOnly(requests.get(0).key());
+    }
+
+    @Test
+    void nodeThatFailedGetsNoCallsUntilItAnswersAProbe() throws IOException {
+        try (Socket unlistening = new Socket();
+                FakeHttpNode live = new FakeHttpNode(request -> SAVED)) {
+            unlistening.bind(new InetSocketAddress("127.0.0.1", 0));
+            URI dead = URI.create("http://127.0.0.1:" + unlistening.getLocalPort());
+            Transport transport = new Transport(List.of(dead, live.url()), "secret", PATIENT);
+            transport.send(Call.write("DELETE", "/a"));
+            transport.send(Call.write("DELETE", "/b"));
+
+            assertThat(live.requests).hasSize(2);
+            assertThat(Stream.generate(() -> transport.choose(List.of()).url()).limit(4))
+                    .containsOnly(live.url());
+        }
+    }
+
+    @Test
+    void uploadMovesWholeToAnotherNodeWhenItsNodeFreezes() {
+        Table table = answering(HASTY, Answer.FREEZE, SAVED);
+        assertThat(table.replace(Csv.of("sku\na\n")).version()).isEqualTo(7);
+        assertThat(requests)
+                .extracting(Request::key)
+                .containsOnly(requests.get(0).key());
+        assertThat(requests).extracting(Request::body).containsOnly("sku\na\n");
+    }
+
+    @Test
+    void slowUploadOnALiveNodeOutlastsTheDeadlineAndIsSentOnce() {
+        nodes.add(new FakeHttpNode(request -> {
+            nodes.get(0).probes.acquireUninterruptibly(2);
+            return SAVED;
+        }));
+        ClientOptions options = new ClientOptions(Duration.ofMillis(1), Duration.ofSeconds(1));
+        Table table =
+                Almanac.connect(List.of(nodes.get(0).url()), "secret", options).table("acme/prices");
+
+        assertThat(table.replace(Csv.of("sku\na\n")).version()).isEqualTo(7);
+        assertThat(nodes.get(0).requests).hasSize(1);
+    }
+
+    @Test
+    void fileThatFailsMidwayIsNeverUploadedAsIfWhole() {
+        Table table = answering(PATIENT.withDeadline(Duration.ofMillis(1)), SAVED);
+        Csv broken = Csv.of(() -> new SequenceInputStream(new ByteArrayInputStream(new byte[100]), new InputStream() {
+            @Override
+            public int read() throws IOException {
+                throw new IOException("bad sector");
+            }
+
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                return read();
+            }
+        }));
+
+        assertThatThrownBy(() -> table.replace(broken))
+                .isInstanceOf(OutcomeUnknownException.class)
+                .hasMessageContaining("bad sector");
+        assertThat(requests).isEmpty();
+    }
+
+    @Test
+    void fullDiskAndUnreachedVersionEndTheRetries() {
+        Table table = answering(PATIENT, Answer.error(507, "storage_full"), Answer.error(503, "version_not_reached"));
+        assertThat(catchThrowableOfType(OutcomeUnknownException.class, () -> table.replace(Csv.of("a\n")))
+                        .code())
+                .isEqualTo("storage_full");
+        assertThat(catchThrowableOfType(UnavailableException.class, () -> table.get("a", 99))
+                        .code())
+                .isEqualTo("version_not_reached");
+        assertThat(requests).hasSize(3);
+    }
+
+    @Test
+    void noRetryComesBeforeRetryAfter() {
+        Table table = answering(
+                PATIENT.withDeadline(Duration.ofMillis(500)),
+                Answer.error(429, "too_many_requests").with("Retry-After", "30"),
+                SAVED);
+        assertThatThrownBy(() -> table.delete("a")).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(requests).hasSizeLessThan(2);
+    }
+
+    @Test
+    void exportThatIsCutShortFails() {
+        Table table = answering(
+                PATIENT, Answer.ok("sku\na\n").with("Almanac-Version", "3").with("Promised-Bytes", "99"));
+        assertThatThrownBy(() -> {
+                    try (Export export = table.export()) {
+                        export.csv().readAllBytes();
+                    }
+                })
+                .isInstanceOf(IOException.class);
+    }
+}
