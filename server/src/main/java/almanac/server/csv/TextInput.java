@@ -1,0 +1,101 @@
+package almanac.server.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.RowSorter.Dialect;
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.charset.Charset;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the pieces of a body and gives its text as UTF-8, not yet validated. For one thread at a time. */
+public final class TextInput implements AutoCloseable {
+    private final @Nullable Gunzip gunzip;
+    private final Transcoder transcoder;
+    private final HashStream128 digest = Hashing.xxh3_128().hashStream();
+    private final long limitBytes;
+    private Slice plain = Slice.EMPTY;
+    private long bytes;
+    private boolean bodyEnded;
+    private boolean ended;
+    private boolean skipping;
+
+    public TextInput(Dialect dialect, long limitBytes) {
+        this.limitBytes = limitBytes;
+        transcoder = new Transcoder(charset(dialect.charset()));
+        gunzip = dialect.gzip() ? new Gunzip() : null;
+    }
+
+    /** Hands in the body's next piece, after {@link #poll} asked for one. An empty piece ends the body. */
+    public void feed(byte[] piece) {
+        bodyEnded = piece.length == 0;
+        if (gunzip == null) {
+            plain = Slice.of(piece);
+        } else {
+            gunzip.feed(piece);
+        }
+    }
+
+    /** The text of up to {@code maxBytes} more of the file, which may be none, or null if a piece is needed. */
+    public @Nullable Slice poll(int maxBytes) {
+        if (plain.length() == 0 && gunzip != null) {
+            plain = gunzip.poll();
+        }
+        Slice next = plain.first(maxBytes);
+        plain = plain.after(next.length());
+        if (next.length() == 0) {
+            if (!bodyEnded) {
+                return null;
+            }
+            if (gunzip != null) {
+                gunzip.end();
+            }
+            ended = true;
+        }
+        bytes += next.length();
+        if (bytes > limitBytes) {
+            throw ErrorCode.TOO_LARGE.because(
+                    "The file is over the limit of " + (limitBytes >> 30) + " GB, unzipped. Split the table.");
+        }
+        digest.putBytes(next.array(), next.from(), next.length());
+        return skipping ? Slice.EMPTY : transcoder.convert(next, ended);
+    }
+
+    /** From here on only counts and digests the bytes. */
+    public void skipText() {
+        skipping = true;
+    }
+
+    /** Whether all the text has been given out. */
+    public boolean ended() {
+        return ended || (transcoder.flawed() && !skipping);
+    }
+
+    /** The unzipped bytes read so far. */
+    public long bytes() {
+        return bytes;
+    }
+
+    public String digest() {
+        return HexFormat.of().formatHex(digest.get().toByteArray());
+    }
+
+    @Override
+    public void close() {
+        plain = Slice.EMPTY;
+        if (gunzip != null) {
+            gunzip.close();
+        }
+    }
+
+    private static Charset charset(@Nullable String name) {
+        try {
+            return name == null ? UTF_8 : Charset.forName(name);
+        } catch (IllegalArgumentException e) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "charset=" + name + " is not a known charset. Use a name such as utf-8, utf-16le or windows-1252.");
+        }
+    }
+}

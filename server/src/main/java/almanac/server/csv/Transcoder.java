@@ -1,0 +1,85 @@
+package almanac.server.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_32BE;
+import static java.nio.charset.StandardCharsets.UTF_32LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.format.Encoder;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a file into UTF-8, from the charset that its byte-order mark names or else from the declared one. */
+final class Transcoder {
+    /** UTF-32LE precedes UTF-16LE, whose mark its own starts with. */
+    private static final List<Charset> MARKED = List.of(UTF_8, UTF_32LE, UTF_32BE, UTF_16LE, UTF_16BE);
+
+    private static final int LONGEST_MARK_BYTES = 4;
+    /** Stands in for undecodable input. It is never UTF-8, so the row that holds it is refused with its line. */
+    private static final byte[] NOT_TEXT = {(byte) 0xff};
+
+    private final Charset declared;
+    private @Nullable CharsetDecoder decoder;
+    private Slice undecoded = Slice.EMPTY;
+    private boolean flawed;
+
+    Transcoder(Charset declared) {
+        this.declared = declared;
+    }
+
+    /** Whether the text was cut off at undecodable input. Nothing after that is worth converting. */
+    boolean flawed() {
+        return flawed;
+    }
+
+    Slice convert(Slice next, boolean last) {
+        Slice input = join(undecoded, next);
+        undecoded = Slice.EMPTY;
+        if (decoder == null) {
+            if (input.length() < LONGEST_MARK_BYTES && !last) {
+                undecoded = input;
+                return Slice.EMPTY;
+            }
+            Charset charset = declared;
+            for (Charset candidate : MARKED) {
+                byte[] mark = "\uFEFF".getBytes(candidate);
+                Slice start = input.first(mark.length);
+                if (Arrays.equals(mark, 0, mark.length, start.array(), start.from(), start.to())) {
+                    charset = candidate;
+                    input = input.after(mark.length);
+                    break;
+                }
+            }
+            decoder = charset.newDecoder();
+        }
+        return decoder.charset().equals(UTF_8) ? input : decode(decoder, input, last);
+    }
+
+    private Slice decode(CharsetDecoder with, Slice input, boolean last) {
+        ByteBuffer bytes = ByteBuffer.wrap(input.array(), input.from(), input.length());
+        CharBuffer chars = CharBuffer.allocate((int) Math.ceil(with.maxCharsPerByte()) * input.length() + 2);
+        flawed = with.decode(bytes, chars, last).isError();
+        Slice text = Slice.of(chars.flip().toString().getBytes(UTF_8));
+        if (flawed) {
+            return join(text, Slice.of(NOT_TEXT));
+        }
+        undecoded = Slice.of(Arrays.copyOfRange(input.array(), bytes.position(), input.to()));
+        return text;
+    }
+
+    private static Slice join(Slice first, Slice second) {
+        if (first.length() == 0) {
+            return second;
+        }
+        Encoder both = new Encoder(first.length() + second.length())
+                .raw(first.array(), first.from(), first.length())
+                .raw(second.array(), second.from(), second.length());
+        return Slice.of(both.array());
+    }
+}

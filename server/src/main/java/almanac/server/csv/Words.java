@@ -1,0 +1,41 @@
+package almanac.server.csv;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Tests eight bytes at a time. A test sets the top bit of each byte that passes; only the lowest mark is exact. */
+final class Words {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101010101010101L;
+    private static final long TOPS = 0x8080808080808080L;
+    static final long QUOTES = repeat((byte) '"');
+
+    private Words() {}
+
+    static long repeat(byte value) {
+        return ONES * value;
+    }
+
+    static long get(byte[] array, int position) {
+        return (long) LONGS.get(array, position);
+    }
+
+    static void set(byte[] array, int position, long word) {
+        LONGS.set(array, position, word);
+    }
+
+    static long matches(long word, long repeated) {
+        long difference = word ^ repeated;
+        return (difference - ONES) & ~difference & TOPS;
+    }
+
+    /** Marks the bytes up to CR, which include NUL, tab and LF. */
+    static long controls(long word) {
+        return (word - ONES * ('\r' + 1)) & ~word & TOPS;
+    }
+
+    static int firstMarked(long marks) {
+        return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+}

@@ -1,0 +1,8 @@
+/**
+ * Reads and writes CSV, on the caller's thread. {@link TextInput} turns a body into UTF-8, {@link HeaderSearch} finds
+ * the header, {@link RecordCutter} cuts the rest into chunks of whole records, and {@link RowReader} checks each chunk.
+ */
+@NullMarked
+package almanac.server.csv;
+
+import org.jspecify.annotations.NullMarked;

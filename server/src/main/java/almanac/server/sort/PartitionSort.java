@@ -1,0 +1,157 @@
+package almanac.server.sort;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.port.RowSorter;
+import almanac.format.FileLayout;
+import almanac.format.KeyedFileWriter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Makes each file of a base from its slots in every run, one small group of slots at a time. */
+final class PartitionSort implements RowSorter.Sort {
+    private static final long FILE_BYTES = 32 << 20;
+    private static final long GROUP_BYTES = 512 << 10;
+    /** Groups are made larger where they would otherwise be read from disk in smaller bits than this. */
+    private static final long DISK_READ_BYTES = 8 << 10;
+
+    private final List<SpilledRows> spills;
+    private final RowSorter.Duplicates duplicates;
+    private final Lanes lanes;
+    private final FileTurns turns;
+    private final long recordBytes;
+    private final long fileBytes;
+    private final boolean overLimit;
+    private final int partitionBits;
+
+    PartitionSort(List<SpilledRows> spills, RowSorter.Duplicates duplicates, Lanes lanes, FileTurns turns) {
+        this.spills = spills;
+        this.duplicates = duplicates;
+        this.lanes = lanes;
+        this.turns = turns;
+        long rows = spills.stream().mapToLong(SpilledRows::rows).sum();
+        overLimit = rows > Limits.UPLOAD_ROWS
+                || spills.stream().mapToLong(SpilledRows::bytes).sum() > Limits.UPLOAD_BYTES;
+        recordBytes = spills.stream().mapToLong(SpilledRows::recordBytes).sum();
+        // A file's index takes two bytes a row.
+        long baseBytes = recordBytes + 2 * rows;
+        partitionBits = bitsToDivide(baseBytes, FILE_BYTES);
+        fileBytes = baseBytes >> partitionBits;
+    }
+
+    static AlmanacException tooLarge() {
+        return ErrorCode.TOO_LARGE.because("The upload is over the limit of " + (Limits.UPLOAD_BYTES >> 30) + " GB or "
+                + Limits.UPLOAD_ROWS + " rows. Split the table.");
+    }
+
+    @Override
+    public int partitionBits() {
+        return partitionBits;
+    }
+
+    @Override
+    public int parallelism() {
+        return Math.min(1 << partitionBits, turns.fitting(workingBytes()));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> file(int partition) {
+        Objects.checkIndex(partition, 1 << partitionBits);
+        if (overLimit) {
+            return CompletableFuture.failedFuture(tooLarge());
+        }
+        return recordBytes <= Budget.SMALL_UPLOAD_BYTES
+                ? CompletableFuture.supplyAsync(() -> new Partition(partition).file(), lanes.quick)
+                : turns.submit(workingBytes(), () -> new Partition(partition).file());
+    }
+
+    /** The file, and an allowance for sorting it. */
+    private long workingBytes() {
+        return fileBytes + fileBytes / 2;
+    }
+
+    private static int bitsToDivide(long bytes, long shareBytes) {
+        int bits = 0;
+        while (bits < Run.SLOT_BITS && bytes >> bits > shareBytes) {
+            bits++;
+        }
+        return bits;
+    }
+
+    private record Size(long rows, long bytes) {}
+
+    private final class Partition {
+        private final List<Run> runs =
+                spills.stream().flatMap(spill -> spill.shelf().runs().stream()).toList();
+        private final int slots = Run.SLOTS >> partitionBits;
+        private final long[][] marks = new long[runs.size()][];
+        private final int groupBits;
+
+        Partition(int partition) {
+            long diskRuns = runs.stream().filter(DiskRun.class::isInstance).count();
+            groupBits = Math.max(
+                    partitionBits, bitsToDivide(recordBytes, Math.max(GROUP_BYTES, diskRuns * DISK_READ_BYTES)));
+            int groups = 1 << (groupBits - partitionBits);
+            for (int run = 0; run < marks.length; run++) {
+                long[] all = runs.get(run).marks(partition * slots, (partition + 1) * slots);
+                marks[run] = new long[groups + 1];
+                for (int group = 0; group <= groups; group++) {
+                    marks[run][group] = all[group * (slots / groups)];
+                }
+            }
+        }
+
+        /** The writer needs the file's size first. That is known unless there are duplicates, which cost a second pass. */
+        byte[] file() {
+            Size size = added(0, 1 << (groupBits - partitionBits));
+            if (size.rows() == 0) {
+                return writer(size).finish();
+            }
+            GroupSorter sorter =
+                    new GroupSorter(spills.getFirst().hash(), groupBits, duplicates, (int) (recordBytes >> groupBits));
+            KeyedFileWriter writer = size.bytes() <= 2 * fileBytes ? writer(size) : null;
+            Size kept = sortGroups(sorter, writer);
+            if (writer == null || !kept.equals(size)) {
+                writer = writer(kept);
+                sortGroups(sorter, writer);
+            }
+            return writer.finish();
+        }
+
+        private Size sortGroups(GroupSorter sorter, @Nullable KeyedFileWriter writer) {
+            long rows = 0;
+            long bytes = 0;
+            for (int group = 0; group < 1 << (groupBits - partitionBits); group++) {
+                sorter.clear();
+                for (int run = 0; run < marks.length; run++) {
+                    sorter.add(runs.get(run), Run.bytes(marks[run][group]), Run.bytes(marks[run][group + 1]));
+                }
+                sorter.sort();
+                rows += sorter.keptRows();
+                bytes += sorter.keptBytes();
+                if (writer != null) {
+                    sorter.writeTo(writer);
+                }
+            }
+            return new Size(rows, bytes);
+        }
+
+        private Size added(int fromGroup, int toGroup) {
+            long rows = 0;
+            long bytes = 0;
+            for (long[] run : marks) {
+                rows += Run.rows(run[toGroup] - run[fromGroup]);
+                bytes += Run.bytes(run[toGroup] - run[fromGroup]);
+            }
+            return new Size(rows, bytes);
+        }
+
+        private KeyedFileWriter writer(Size size) {
+            return new KeyedFileWriter(
+                    new FileLayout(partitionBits, false, Math.toIntExact(size.rows())), Math.toIntExact(size.bytes()));
+        }
+    }
+}

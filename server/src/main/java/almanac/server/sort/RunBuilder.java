@@ -1,0 +1,78 @@
+package almanac.server.sort;
+
+import almanac.format.KeyHash;
+import almanac.server.csv.RowReader;
+import almanac.server.csv.Slice;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns chunks of CSV into runs. Each thread has its own, and uses its buffers again. */
+final class RunBuilder {
+    /** A run, and the lines that its chunk took. */
+    record Parsed(MemoryRun run, int lines) {}
+
+    private byte[] text = new byte[0];
+    /** The chunk's records in file order. */
+    private byte[] records = new byte[0];
+    /** For each of them, its length above its slot. */
+    private long[] placements = new long[1 << 10];
+
+    Parsed build(List<Slice> chunk, RowReader.Columns columns, KeyHash hash) {
+        int length = join(chunk);
+        RowReader reader = new RowReader(columns, text, length);
+        long[] index = new long[Run.SLOTS + 1];
+        int rows = encode(reader, hash, index);
+        for (int slot = 0; slot < Run.SLOTS; slot++) {
+            index[slot + 1] += index[slot];
+        }
+        return new Parsed(new MemoryRun(scatter(rows, index), index), reader.lines());
+    }
+
+    /** The scanner needs one array that it may change. */
+    private int join(List<Slice> chunk) {
+        int length = chunk.stream().mapToInt(Slice::length).sum();
+        if (text.length < length + RowReader.PADDING_BYTES) {
+            text = new byte[length + length / 8 + RowReader.PADDING_BYTES];
+        }
+        int position = 0;
+        for (Slice slice : chunk) {
+            System.arraycopy(slice.array(), slice.from(), text, position, slice.length());
+            position += slice.length();
+        }
+        return length;
+    }
+
+    private int encode(RowReader reader, KeyHash hash, long[] slotSizes) {
+        int rows = 0;
+        int position = 0;
+        while (reader.next()) {
+            if (records.length - position < reader.roomNeeded()) {
+                records = Arrays.copyOf(records, Math.max(text.length, position + position / 4 + reader.roomNeeded()));
+            }
+            if (rows == placements.length) {
+                placements = Arrays.copyOf(placements, rows + rows / 2);
+            }
+            int slot = KeyHash.partition(hash.of(text, reader.keyStart(), reader.keyLength()), Run.SLOT_BITS);
+            int length = reader.write(records, position) - position;
+            placements[rows++] = (long) length << 32 | slot;
+            slotSizes[slot + 1] += Run.oneRow(length);
+            position += length;
+        }
+        return rows;
+    }
+
+    private byte[] scatter(int rows, long[] index) {
+        byte[] grouped = new byte[Run.bytes(index[Run.SLOTS])];
+        int[] next = new int[Run.SLOTS];
+        Arrays.setAll(next, slot -> Run.bytes(index[slot]));
+        int position = 0;
+        for (int row = 0; row < rows; row++) {
+            int slot = (int) placements[row];
+            int length = (int) (placements[row] >>> 32);
+            System.arraycopy(records, position, grouped, next[slot], length);
+            next[slot] += length;
+            position += length;
+        }
+        return grouped;
+    }
+}
