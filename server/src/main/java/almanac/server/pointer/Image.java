@@ -1,0 +1,42 @@
+package almanac.server.pointer;
+
+import almanac.engine.port.PointerStore.Changes;
+import almanac.format.CorruptFileException;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The whole map at one position of the log. The same bytes are a snapshot on disk and a transfer between nodes. */
+record Image(Position position, Changes map) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** The format version, the position, the map, and a CRC32C of all that. */
+    byte[] toBytes() {
+        Encoder out = Wire.putChanges(position.write(new Encoder(1 << 16).number(FORMAT_VERSION)), map);
+        byte[] checksum = ByteBuffer.allocate(Integer.BYTES)
+                .putInt(checksum(out.array(), out.size()))
+                .array();
+        return out.raw(checksum, 0, checksum.length).toBytes();
+    }
+
+    /** Throws {@link CorruptFileException} for damage, and {@link IllegalStateException} for another release's image. */
+    static Image read(byte[] bytes) {
+        int end = bytes.length - Integer.BYTES;
+        if (end <= 0 || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+            throw new CorruptFileException("the pointer snapshot fails its checksum");
+        }
+        Decoder in = new Decoder(bytes);
+        long format = in.number();
+        if (format != FORMAT_VERSION) {
+            throw new IllegalStateException("the pointer snapshot has format " + format + "; use a newer release");
+        }
+        return new Image(Position.read(in), Wire.readChanges(in));
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+}

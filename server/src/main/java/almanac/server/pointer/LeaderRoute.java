@@ -1,0 +1,131 @@
+package almanac.server.pointer;
+
+import almanac.engine.ErrorCode;
+import almanac.server.config.NodeConfig;
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets calls to the leader. While any call has failed or is slow it asks all members who leads, and sends the call again
+ * as soon as another does, so a frozen leader costs no more than a dead one. Used only on the calls' event loop.
+ */
+final class LeaderRoute {
+    static final long GIVE_UP_MILLIS = 3000;
+    private static final long TICK_MILLIS = 25;
+    /** Longer than the feed holds a call that has no news. */
+    private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(Feed.HOLD_MILLIS + 100);
+
+    private static final class Call {
+        final String uri;
+        final byte[] body;
+        final long deadlineNanos;
+        final Promise<byte[]> answer = Promise.promise();
+
+        @Nullable
+        Report sentTo;
+
+        long sentNanos;
+        String lastFailure = "no leader answers";
+
+        Call(String uri, byte[] body, long deadlineNanos) {
+            this.uri = uri;
+            this.body = body;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final List<NodeConfig> members;
+    private final MemberCalls calls;
+    private final Set<Call> open = new LinkedHashSet<>();
+    private final Set<NodeConfig> beingAsked = new HashSet<>();
+    private @Nullable Report leader;
+    private @Nullable NodeConfig leaderNode;
+
+    LeaderRoute(List<NodeConfig> members, MemberCalls calls) {
+        this.members = members;
+        this.calls = calls;
+        calls.context().runOnContext(_ -> calls.context().owner().setPeriodic(TICK_MILLIS, _ -> tick()));
+    }
+
+    static long deadlineFromNow() {
+        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(GIVE_UP_MILLIS);
+    }
+
+    /** Fails with {@code UNAVAILABLE} at the deadline. */
+    Future<byte[]> call(String uri, byte[] body, long deadlineNanos) {
+        Call call = new Call(uri, body, deadlineNanos);
+        open.add(call);
+        send(call);
+        return call.answer.future();
+    }
+
+    private void send(Call call) {
+        Report target = leader;
+        if (target == null || leaderNode == null) {
+            return;
+        }
+        call.sentTo = target;
+        call.sentNanos = System.nanoTime();
+        calls.post(leaderNode, call.uri, call.body, GIVE_UP_MILLIS).onComplete(result -> {
+            if (result.succeeded()) {
+                open.remove(call);
+                call.answer.tryComplete(result.result());
+                return;
+            }
+            call.lastFailure = String.valueOf(result.cause().getMessage());
+            if (target.equals(call.sentTo)) {
+                call.sentTo = null;
+                if (target.equals(leader) && open.contains(call)) {
+                    leader = null;
+                }
+            }
+        });
+    }
+
+    private void tick() {
+        long now = System.nanoTime();
+        boolean search = false;
+        for (Call call : List.copyOf(open)) {
+            if (now - call.deadlineNanos > 0) {
+                open.remove(call);
+                call.answer.tryFail(ErrorCode.UNAVAILABLE.because("the pointer service is unavailable ("
+                        + call.lastFailure + "); retry, and check that its nodes are up"));
+            } else {
+                search |= call.sentTo == null || now - call.sentNanos > SLOW_NANOS;
+            }
+        }
+        if (search) {
+            members.forEach(this::ask);
+        }
+    }
+
+    private void ask(NodeConfig member) {
+        if (beingAsked.add(member)) {
+            calls.post(member, Wire.REPORT, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS)
+                    .map(Report::read)
+                    .onComplete(_ -> beingAsked.remove(member))
+                    .onSuccess(report -> consider(member, report));
+        }
+    }
+
+    private void consider(NodeConfig member, Report report) {
+        if (!report.leads()) {
+            return;
+        }
+        if (leader == null || report.outranks(leader)) {
+            leader = report;
+            leaderNode = member;
+        }
+        for (Call call : List.copyOf(open)) {
+            if (call.sentTo == null || report.outranks(call.sentTo)) {
+                send(call);
+            }
+        }
+    }
+}

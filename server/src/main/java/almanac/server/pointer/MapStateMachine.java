@@ -1,0 +1,150 @@
+package almanac.server.pointer;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis's view of the map. Snapshots are written and fetched outside Ratis, so that neither holds up the log. */
+final class MapStateMachine extends BaseStateMachine {
+    private static final int BYTES_AROUND_ENTRY = 100;
+
+    private final PointerMap map;
+    private final long startTerm;
+    private final Runnable onChange;
+    private final AtomicLong appliedBytes = new AtomicLong();
+    private volatile Position snapshot;
+    private volatile boolean behindLeadersLog;
+    private volatile @Nullable Throwable logFailure;
+    private volatile @Nullable Path logFolder;
+    private volatile @Nullable Path syncedSegment;
+
+    MapStateMachine(PointerMap map, long startTerm, Runnable onChange) {
+        this.map = map;
+        this.startTerm = startTerm;
+        this.onChange = onChange;
+        this.snapshot = map.position();
+        setLastAppliedTermIndex(TermIndex.valueOf(snapshot.term(), snapshot.index()));
+    }
+
+    static byte[] apply(LogEntryProto entry, PointerMap map) {
+        return map.apply(
+                entry.getTerm(),
+                entry.getIndex(),
+                entry.hasStateMachineLogEntry()
+                        ? Wire.readEntry(
+                                entry.getStateMachineLogEntry().getLogData().toByteArray())
+                        : List.of());
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        super.initialize(server, group, storage);
+        // The member may have voted in this term before, so it starts as having voted for nobody.
+        storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(startTerm, RaftPeerId.valueOf("")));
+        Path folder = storage.getStorageDir().getCurrentDir().toPath();
+        MemberDisk.syncFolders(folder, 3);
+        logFolder = folder;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        long before = map.revision();
+        byte[] outcome = apply(entry, map);
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        appliedBytes.addAndGet(entry.getSerializedSize() + BYTES_AROUND_ENTRY);
+        if (map.revision() != before) {
+            onChange.run();
+        }
+        return completedFuture(Message.valueOf(UnsafeByteOperations.unsafeWrap(outcome)));
+    }
+
+    @Override
+    public void notifyTermIndexUpdated(long term, long index) {
+        map.apply(term, index, List.of());
+        super.notifyTermIndexUpdated(term, index);
+    }
+
+    /** Ratis syncs a new segment but not its folder. It calls this before it counts any entry as written. */
+    @Override
+    public CompletableFuture<Void> flush(long logIndex) {
+        Path folder = logFolder;
+        Path synced = syncedSegment;
+        if (folder != null && (synced == null || !Files.exists(synced))) {
+            try {
+                MemberDisk.syncFolders(folder, 1);
+                syncedSegment = MemberDisk.segments(folder).stream()
+                        .filter(MemberDisk::isOpen)
+                        .map(LogSegmentPath::getPath)
+                        .findAny()
+                        .orElse(null);
+            } catch (IOException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+        return completedFuture(null);
+    }
+
+    /** After a truncation, a new segment can take the name of the old one. */
+    @Override
+    public CompletableFuture<Void> truncate(long logIndex) {
+        syncedSegment = null;
+        return completedFuture(null);
+    }
+
+    /** Never completes: {@link Member} fetches an image and starts a new run from it. */
+    @Override
+    public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(RoleInfoProto role, TermIndex firstInLog) {
+        behindLeadersLog = true;
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+        logFailure = cause;
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        Position latest = snapshot;
+        return new FileListSnapshotInfo(List.of(), latest.term(), latest.index());
+    }
+
+    void snapshotTaken(Position position) {
+        snapshot = position;
+    }
+
+    long appliedBytes() {
+        return appliedBytes.get();
+    }
+
+    boolean isBehindLeadersLog() {
+        return behindLeadersLog;
+    }
+
+    @Nullable
+    Throwable logFailure() {
+        return logFailure;
+    }
+}

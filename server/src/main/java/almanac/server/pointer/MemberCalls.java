@@ -1,0 +1,96 @@
+package almanac.server.pointer;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP calls to pointer nodes, on an event loop of their own. */
+final class MemberCalls implements AutoCloseable {
+    static final long ANSWER_MILLIS = 500;
+    private static final long BODY_CHECK_MILLIS = 1000;
+    private static final long DOWNLOAD_LIMIT_SECONDS = 120;
+    static final byte[] EMPTY = {};
+
+    private final PeerNetwork network;
+    private final Vertx vertx = PeerNetwork.eventLoops(1);
+    private final Context context = vertx.getOrCreateContext();
+    private final HttpClient client;
+
+    MemberCalls(PeerNetwork network) {
+        this.network = network;
+        this.client = vertx.createHttpClient(
+                network.clientOptions(), new PoolOptions().setHttp1MaxSize(32).setMaxWaitQueueSize(256));
+    }
+
+    Context context() {
+        return context;
+    }
+
+    /** Fails on any status but 200, and when the member has been silent for the time given. */
+    Future<byte[]> post(NodeConfig member, String uri, byte[] body, long silenceMillis) {
+        return open(member, uri, silenceMillis)
+                .compose(request -> request.send(Buffer.buffer(body)).compose(response -> read(member, response)));
+    }
+
+    /** Null if the member doesn't answer soon. */
+    CompletableFuture<@Nullable Report> report(NodeConfig member) {
+        CompletableFuture<@Nullable Report> result = new CompletableFuture<>();
+        context.runOnContext(_ -> post(member, Wire.REPORT, EMPTY, ANSWER_MILLIS)
+                .map(Report::read)
+                .onComplete(answer -> result.complete(answer.result())));
+        return result.completeOnTimeout(null, 2 * ANSWER_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Fetches an image. The member must accept soon, but may then take a while to encode it. */
+    CompletableFuture<byte[]> download(NodeConfig member, String uri) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        context.runOnContext(_ -> open(member, uri, ANSWER_MILLIS)
+                .compose(request -> request.send().compose(response -> read(member, response)))
+                .onComplete(result::complete, result::completeExceptionally));
+        return result.orTimeout(DOWNLOAD_LIMIT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private Future<HttpClientRequest> open(NodeConfig member, String uri, long silenceMillis) {
+        return client.request(network.request(HttpMethod.POST, member.host(), requireNonNull(member.pointerPort()), uri)
+                .setConnectTimeout(ANSWER_MILLIS)
+                .setIdleTimeout(silenceMillis));
+    }
+
+    private Future<byte[]> read(NodeConfig member, HttpClientResponse response) {
+        Buffer body = Buffer.buffer();
+        int[] lengthAtLastCheck = {-1};
+        // Vert.x's idle timeout ends with the response's head.
+        long watch = vertx.setPeriodic(BODY_CHECK_MILLIS, _ -> {
+            if (body.length() == lengthAtLastCheck[0]) {
+                response.request().reset();
+            }
+            lengthAtLastCheck[0] = body.length();
+        });
+        return response.handler(body::appendBuffer)
+                .end()
+                .onComplete(_ -> vertx.cancelTimer(watch))
+                .compose(_ -> response.statusCode() == 200
+                        ? Future.succeededFuture(body.getBytes())
+                        : Future.failedFuture(
+                                new IOException(member.id() + " answered " + response.statusCode() + ": " + body)));
+    }
+
+    @Override
+    public void close() {
+        vertx.close();
+    }
+}

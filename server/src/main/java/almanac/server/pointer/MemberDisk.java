@@ -1,0 +1,194 @@
+package almanac.server.pointer;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import almanac.format.CorruptFileException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member's folder. Each run of Ratis gets a fresh subfolder {@code run-N} with a snapshot and the log after it; the
+ * highest one that has a snapshot counts. Ratis never reopens a log: only {@link #load} reads one, for a cold start.
+ */
+final class MemberDisk {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberDisk.class);
+    private static final String RUN = "run-";
+    private static final String SNAPSHOT = "snapshot";
+    private static final int WRITE_BYTES = 1 << 20;
+
+    private final Path folder;
+    private final Path forceMark;
+
+    MemberDisk(Path folder) {
+        this.folder = folder;
+        this.forceMark = folder.resolve("force");
+    }
+
+    /** Replaces all that the disk holds, atomically, and returns the new run's folder. */
+    Path install(Image image) throws IOException {
+        Files.createDirectories(folder);
+        Optional<Path> current = currentRun();
+        deleteRunsExcept(current);
+        Path run = folder.resolve(RUN + (current.map(MemberDisk::number).orElse(0L) + 1));
+        Files.createDirectory(run, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        writeSnapshot(run, image);
+        syncFolders(folder, 3);
+        deleteRunsExcept(Optional.of(run));
+        if (Files.deleteIfExists(forceMark)) {
+            syncFolders(folder, 1);
+        }
+        return run;
+    }
+
+    /** Returns the snapshot's size in bytes. */
+    static long writeSnapshot(Path run, Image image) throws IOException {
+        byte[] bytes = image.toBytes();
+        Path draft = run.resolve(SNAPSHOT + ".new");
+        try (FileChannel file = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+            OutputStream out = Channels.newOutputStream(file);
+            // Synced piece by piece, so that the log's syncs never queue behind the whole file.
+            for (int offset = 0; offset < bytes.length; offset += WRITE_BYTES) {
+                out.write(bytes, offset, Math.min(WRITE_BYTES, bytes.length - offset));
+                file.force(false);
+            }
+        } catch (IOException e) {
+            Files.deleteIfExists(draft);
+            throw e;
+        }
+        Files.move(draft, run.resolve(SNAPSHOT), StandardCopyOption.ATOMIC_MOVE);
+        syncFolders(run, 1);
+        return bytes.length;
+    }
+
+    /** The snapshot with the whole log applied, committed or not. Empty if there is none, or it is corrupt. */
+    Optional<Image> load() throws IOException {
+        Optional<Path> run = currentRun();
+        if (run.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            PointerMap map =
+                    new PointerMap(Image.read(Files.readAllBytes(run.get().resolve(SNAPSHOT))), 0);
+            for (LogSegmentPath segment : segments(run.get())) {
+                replay(segment, map);
+            }
+            return Optional.of(map.image());
+        } catch (CorruptFileException e) {
+            LOG.warn("{} counts as empty: {}", folder, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    void markForced() throws IOException {
+        Files.createDirectories(folder);
+        Files.write(forceMark, new byte[0]);
+        syncFolders(folder, 1);
+    }
+
+    boolean isForced() {
+        return Files.exists(forceMark);
+    }
+
+    static List<LogSegmentPath> segments(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.map(LogSegmentPath::matchLogSegment)
+                    .filter(Objects::nonNull)
+                    .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+                    .toList();
+        }
+    }
+
+    static boolean isOpen(LogSegmentPath segment) {
+        return segment.getPath().getFileName().toString().startsWith("log_inprogress");
+    }
+
+    /** Syncs a folder and those above it, {@code levels} in all. */
+    static void syncFolders(Path deepest, int levels) throws IOException {
+        Path next = deepest.toAbsolutePath();
+        for (int level = 0; level < levels && next != null; level++, next = next.getParent()) {
+            try (FileChannel channel = FileChannel.open(next)) {
+                channel.force(true);
+            }
+        }
+    }
+
+    private static void replay(LogSegmentPath segment, PointerMap map) {
+        try {
+            LogSegment.readSegmentFile(
+                    segment.getPath().toFile(),
+                    segment.getStartEnd(),
+                    SizeInBytes.valueOf(RaftSettings.APPEND_BYTES),
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entry -> replay(entry, map));
+        } catch (IOException | IllegalStateException e) {
+            if (!isOpen(segment)) {
+                throw new CorruptFileException(segment.getPath().getFileName() + " is damaged: " + e.getMessage());
+            }
+            // A power loss can tear the last write on every member at once, so what precedes the tear must count.
+            LOG.warn(
+                    "{} is readable only up to entry {}",
+                    segment.getPath().getFileName(),
+                    map.position().index());
+        }
+    }
+
+    private static void replay(LogEntryProto entry, PointerMap map) {
+        long expected = map.position().index() + 1;
+        if (entry.getIndex() > expected) {
+            throw new CorruptFileException("the log lacks entry " + expected);
+        }
+        if (entry.getIndex() == expected) {
+            MapStateMachine.apply(entry, map);
+        }
+    }
+
+    private Optional<Path> currentRun() throws IOException {
+        return runs().stream()
+                .filter(run -> Files.exists(run.resolve(SNAPSHOT)))
+                .max(Comparator.comparingLong(MemberDisk::number));
+    }
+
+    private void deleteRunsExcept(Optional<Path> kept) throws IOException {
+        for (Path run : runs()) {
+            if (!kept.equals(Optional.of(run))) {
+                FileUtils.deleteFully(run);
+            }
+        }
+    }
+
+    private List<Path> runs() throws IOException {
+        if (Files.notExists(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().matches(RUN + "\\d+"))
+                    .toList();
+        }
+    }
+
+    private static long number(Path run) {
+        return Long.parseLong(run.getFileName().toString().substring(RUN.length()));
+    }
+}

@@ -1,0 +1,182 @@
+package almanac.server.pointer;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP side of a pointer node. */
+final class PointerEndpoint implements AutoCloseable {
+    private static final int PIECE_BYTES = 128 << 10;
+    private static final long SHARE_IMAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int IDLE_CONNECTION_SECONDS = 120;
+
+    private record SharedImage(long groupId, long revision, long madeNanos, byte[] bytes) {}
+
+    private final PeerNetwork network;
+    private final Member member;
+    private final Feed feed;
+    private final Vertx vertx = PeerNetwork.eventLoops(1);
+    private final ExecutorService imageThread = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1024),
+            Thread.ofPlatform().name("pointer-image").daemon().factory());
+    private @Nullable SharedImage sharedImage;
+
+    PointerEndpoint(PeerNetwork network, Member member, Feed feed) {
+        this.network = network;
+        this.member = member;
+        this.feed = feed;
+    }
+
+    void listen(NodeConfig node) {
+        vertx.createHttpServer(network.serverOptions(node.host(), requireNonNull(node.pointerPort()))
+                        .setIdleTimeout(IDLE_CONNECTION_SECONDS))
+                .requestHandler(this::admit)
+                .listen()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+    }
+
+    private void admit(HttpServerRequest request) {
+        String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        if (!network.isFromNode(request)) {
+            refuse(request.response(), 401, "only nodes of this cluster may call");
+        } else if (request.headers().contains(HttpHeaders.TRANSFER_ENCODING)
+                || length != null && Long.parseLong(length) > Wire.MAX_ENTRY_BYTES) {
+            refuse(request.response(), 413, "send a Content-Length of at most " + Wire.MAX_ENTRY_BYTES);
+        } else {
+            request.body().onSuccess(body -> {
+                try {
+                    route(request, body.getBytes());
+                } catch (RuntimeException e) {
+                    refuse(request.response(), 400, "malformed request: " + e);
+                }
+            });
+        }
+    }
+
+    private void route(HttpServerRequest request, byte[] body) {
+        HttpServerResponse response = request.response();
+        String path = request.path();
+        RaftRun run = member.run();
+        if (path.equals(Wire.REPORT)) {
+            response.end(Buffer.buffer(member.report().toBytes()));
+        } else if (run == null) {
+            refuse(response, 503, "it is not in the group yet");
+        } else if (path.equals(Wire.IMAGE)) {
+            sendImage(response, () -> run.map().image().toBytes());
+        } else if (path.equals(Wire.RESYNC)) {
+            resync(response, run.map(), Long.parseLong(request.getParam("least")));
+        } else if (!run.leads()) {
+            refuse(response, 503, "it is not the leader");
+        } else if (path.equals(Wire.ENTRY)) {
+            // An entry that can't be read would stop every member that applies it.
+            Wire.readEntry(body);
+            UUID client = UUID.fromString(request.getParam("client"));
+            reply(response, run.submit(client, Long.parseLong(request.getParam("call")), body));
+        } else if (path.equals(Wire.CHANGES)) {
+            reply(response, feed.changesAfter(run.map(), Long.parseLong(request.getParam("after"))));
+        } else if (path.equals(Wire.JOIN)) {
+            onLoop(response, run.submit(UUID.randomUUID(), 0, Wire.entry(List.of())))
+                    .onSuccess(_ -> sendImage(response, () -> run.map().image().toBytes()));
+        } else {
+            refuse(response, 404, "no such call");
+        }
+    }
+
+    private void resync(HttpServerResponse response, PointerMap map, long leastRevision) {
+        if (map.revision() < leastRevision) {
+            refuse(response, 503, "it is behind");
+        } else {
+            sendImage(response, () -> shareImage(map, leastRevision));
+        }
+    }
+
+    /** Readers that start together share one image. Runs on the image thread. */
+    private byte[] shareImage(PointerMap map, long leastRevision) {
+        SharedImage shared = sharedImage;
+        if (shared == null
+                || shared.groupId() != map.position().groupId()
+                || shared.revision() < leastRevision
+                || System.nanoTime() - shared.madeNanos() > SHARE_IMAGE_NANOS) {
+            Image image = map.image();
+            byte[] bytes = image.toBytes();
+            shared = new SharedImage(image.position().groupId(), image.map().revision(), System.nanoTime(), bytes);
+            sharedImage = shared;
+        }
+        return shared.bytes();
+    }
+
+    /** The head goes out at once, so that the caller can tell a busy member from a frozen one. */
+    private void sendImage(HttpServerResponse response, Supplier<byte[]> image) {
+        CompletableFuture<byte[]> bytes = CompletableFuture.supplyAsync(image, imageThread);
+        response.setChunked(true).writeHead();
+        onLoop(response, bytes).onSuccess(encoded -> sendFrom(response, encoded, 0));
+    }
+
+    private static void reply(HttpServerResponse response, CompletableFuture<byte[]> answer) {
+        onLoop(response, answer).onSuccess(bytes -> {
+            response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(bytes.length));
+            sendFrom(response, bytes, 0);
+        });
+    }
+
+    /** One piece at a time, so that a large answer takes neither the event loop nor a copy for each reader. */
+    private static void sendFrom(HttpServerResponse response, byte[] bytes, int offset) {
+        int length = Math.min(PIECE_BYTES, bytes.length - offset);
+        Buffer piece = Buffer.buffer(length).appendBytes(bytes, offset, length);
+        if (offset + length == bytes.length) {
+            response.end(piece);
+        } else {
+            Context context = requireNonNull(Vertx.currentContext());
+            response.write(piece)
+                    .onSuccess(_ -> context.owner().setTimer(1, _ -> sendFrom(response, bytes, offset + length)));
+        }
+    }
+
+    private static Future<byte[]> onLoop(HttpServerResponse response, CompletableFuture<byte[]> work) {
+        return Future.fromCompletionStage(work, requireNonNull(Vertx.currentContext()))
+                .onFailure(failure -> refuse(
+                        response,
+                        503,
+                        AlmanacException.unwrap(failure).getClass().getSimpleName()));
+    }
+
+    private static void refuse(HttpServerResponse response, int status, String reason) {
+        if (response.headWritten()) {
+            response.reset();
+        } else {
+            response.setStatusCode(status)
+                    .putHeader(HttpHeaders.CONTENT_TYPE, "text/plain")
+                    .end(reason);
+        }
+    }
+
+    @Override
+    public void close() {
+        vertx.close().toCompletionStage().toCompletableFuture().join();
+        imageThread.shutdownNow();
+    }
+}

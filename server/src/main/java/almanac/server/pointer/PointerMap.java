@@ -1,0 +1,140 @@
+package almanac.server.pointer;
+
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.PointerStore.Condition;
+import almanac.engine.port.PointerStore.Swap;
+import almanac.engine.port.PointerStore.Update;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state: the map, and a bounded ring of its latest changes. Thread-safe. */
+final class PointerMap {
+    private static final int HEAP_BYTES_PER_CHANGE = 100;
+
+    /** Keys point into a dense list, so that an image is one array copy and doesn't hold up the log. */
+    private final Map<String, Integer> slots = new HashMap<>();
+
+    private final List<Change> entries = new ArrayList<>();
+    private final ArrayDeque<Change> ring = new ArrayDeque<>();
+    private final long ringLimitBytes;
+    private long ringBytes;
+    private long ringFloor;
+    private volatile long revision;
+    private volatile Position position;
+
+    PointerMap(Image image, long ringLimitBytes) {
+        this.ringLimitBytes = ringLimitBytes;
+        this.position = image.position();
+        this.revision = image.map().revision();
+        this.ringFloor = revision;
+        image.map().changes().forEach(this::put);
+    }
+
+    /** Applies one log entry, and returns its outcome as {@link Wire#outcome}. */
+    synchronized byte[] apply(long term, long index, List<Swap> swaps) {
+        long before = revision;
+        long next = before;
+        boolean[] applied = new boolean[swaps.size()];
+        for (int number = 0; number < applied.length; number++) {
+            Swap swap = swaps.get(number);
+            applied[number] = holds(swap.conditions());
+            if (applied[number]) {
+                next++;
+                for (Update update : swap.updates()) {
+                    Change change = new Change(update.key(), next, update.value());
+                    put(change);
+                    remember(change);
+                }
+            }
+        }
+        revision = next;
+        position = position.at(term, index);
+        return Wire.outcome(before, applied);
+    }
+
+    long revision() {
+        return revision;
+    }
+
+    Position position() {
+        return position;
+    }
+
+    /** The lowest revision from which the ring can bring a reader up to date. */
+    synchronized long ringFloor() {
+        return ringFloor;
+    }
+
+    /** Null if the ring no longer reaches back that far. */
+    synchronized @Nullable Changes changesAfter(long after) {
+        if (after < ringFloor) {
+            return null;
+        }
+        List<Change> newestFirst = new ArrayList<>();
+        for (Change change : ring.reversed()) {
+            if (change.generation() <= after) {
+                break;
+            }
+            newestFirst.add(change);
+        }
+        return new Changes(Math.max(after, revision), false, newestFirst.reversed());
+    }
+
+    synchronized Image image() {
+        return new Image(position, new Changes(revision, true, new ArrayList<>(entries)));
+    }
+
+    private boolean holds(List<Condition> conditions) {
+        for (Condition condition : conditions) {
+            Integer slot = slots.get(condition.key());
+            if (condition.generation() != (slot == null ? 0 : entries.get(slot).generation())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void put(Change change) {
+        if (change.value() == null) {
+            remove(change.key());
+            return;
+        }
+        Integer slot = slots.putIfAbsent(change.key(), entries.size());
+        if (slot == null) {
+            entries.add(change);
+        } else {
+            entries.set(slot, change);
+        }
+    }
+
+    private void remove(String key) {
+        Integer slot = slots.remove(key);
+        if (slot != null) {
+            Change last = entries.removeLast();
+            if (slot < entries.size()) {
+                entries.set(slot, last);
+                slots.put(last.key(), slot);
+            }
+        }
+    }
+
+    private void remember(Change change) {
+        ring.add(change);
+        ringBytes += heapBytes(change);
+        while (ringBytes > ringLimitBytes) {
+            Change oldest = ring.remove();
+            ringBytes -= heapBytes(oldest);
+            ringFloor = oldest.generation();
+        }
+    }
+
+    private static int heapBytes(Change change) {
+        byte[] value = change.value();
+        return HEAP_BYTES_PER_CHANGE + change.key().length() + (value == null ? 0 : value.length);
+    }
+}

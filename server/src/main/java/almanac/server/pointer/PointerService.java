@@ -1,0 +1,102 @@
+package almanac.server.pointer;
+
+import almanac.engine.port.PointerStore.Changes;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+
+/** The pointer role of a node: one member of the Raft group that holds the compare-and-swap map. */
+public final class PointerService implements AutoCloseable {
+    static {
+        // Ratis logs each retry to an absent peer. The member's own log and status say what matters.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+    }
+
+    private final Feed feed = new Feed();
+    private final MemberCalls calls;
+    private final Member member;
+    private final PointerEndpoint endpoint;
+
+    private PointerService(ClusterConfig cluster, NodeConfig node, PeerNetwork network) {
+        this.calls = new MemberCalls(network);
+        this.member = new Member(cluster, node, disk(cluster, node), calls, feed::wake);
+        this.endpoint = new PointerEndpoint(network, member, feed);
+    }
+
+    /** Binds the node's pointer port and returns. The member then finds its way into the group, whatever its disk holds. */
+    public static PointerService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network) {
+        PointerService service = new PointerService(cluster, node, network);
+        try {
+            // The port comes first: it keeps a second process of this node away from the folder.
+            service.endpoint.listen(node);
+        } catch (RuntimeException e) {
+            service.close();
+            throw e;
+        }
+        service.feed.start();
+        service.member.start();
+        return service;
+    }
+
+    /** Gives a node of a new cluster an empty map. Refuses a folder that has been in use. */
+    public static void format(ClusterConfig cluster, NodeConfig node) {
+        format(cluster, node, new Changes(0, true, List.of()));
+    }
+
+    /** As {@link #format(ClusterConfig, NodeConfig)}, with a map from a backup. Give every pointer node the same one. */
+    public static void format(ClusterConfig cluster, NodeConfig node, Changes completeMap) {
+        if (!completeMap.complete()) {
+            throw new IllegalArgumentException("a pointer node can be formatted only with a complete map");
+        }
+        try {
+            MemberDisk disk = disk(cluster, node);
+            if (disk.load()
+                    .filter(own -> own.position().isAfter(Position.FORMATTED))
+                    .isPresent()) {
+                throw new IllegalStateException(
+                        "pointer node " + node.id() + " already holds data; empty its folder to format it");
+            }
+            disk.install(new Image(Position.FORMATTED, completeMap));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Lets this stopped node's next start go ahead with a majority of the members in place of all. Swaps that only the
+     * absent members hold are lost, which can happen only if a present member's disk is also old or empty.
+     */
+    public static void force(ClusterConfig cluster, NodeConfig node) {
+        try {
+            disk(cluster, node).markForced();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether this is a voting member that has caught up, in a group with a leader. */
+    public boolean isReady() {
+        return member.report().ready();
+    }
+
+    /** The fields are listed in docs/pointer-service.md. */
+    public Map<String, Object> status() {
+        return member.status();
+    }
+
+    private static MemberDisk disk(ClusterConfig cluster, NodeConfig node) {
+        return new MemberDisk(cluster.folderOf(node).resolve("pointer"));
+    }
+
+    @Override
+    public void close() {
+        member.close();
+        endpoint.close();
+        feed.close();
+        calls.close();
+    }
+}

@@ -1,0 +1,63 @@
+package almanac.server.pointer;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The pointer service's settings, and every Ratis option that differs from its default. */
+record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
+    static final int APPEND_BYTES = Wire.MAX_ENTRY_BYTES + (1 << 16);
+
+    static RaftSettings of(ClusterConfig cluster) {
+        return new RaftSettings(
+                cluster.setting("pointer_election_millis", 300),
+                cluster.setting("pointer_snapshot_bytes", 32 << 20),
+                cluster.setting("pointer_feed_bytes", 64 << 20));
+    }
+
+    RaftProperties properties(NodeConfig node, Path run) {
+        RaftProperties properties = new RaftProperties();
+        RaftServerConfigKeys.setStorageDir(properties, List.of(run.toFile()));
+        GrpcConfigKeys.Server.setHost(properties, node.host());
+        GrpcConfigKeys.Server.setPort(properties, requireNonNull(node.raftPort()));
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+        RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
+        RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
+
+        Rpc.setTimeoutMin(properties, millis(electionMillis));
+        Rpc.setTimeoutMax(properties, millis(electionMillis * 3 / 2));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(electionMillis * 2));
+        // By default a pause of a minute closes the server, and a follower that was away is tried only every 5 s.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+        Log.Appender.setRetryPolicy(properties, "1ms,5, 100ms,2000000000");
+        RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(10_000));
+
+        Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        // Commit marks serve only a log that Ratis reopens, and each costs a further round of syncs.
+        Log.setLogMetadataEnabled(properties, false);
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(APPEND_BYTES));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(APPEND_BYTES + 8));
+        Log.Appender.setInstallSnapshotEnabled(properties, false);
+        Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(snapshotBytes / 4));
+        Log.setSegmentCacheNumMax(properties, 2);
+        Log.setPurgeGap(properties, 1);
+        return properties;
+    }
+
+    private static TimeDuration millis(long millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,140 @@
+package almanac.server.pointer;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Role;
+import almanac.engine.port.PointerStore;
+import almanac.format.Decoder;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.pointer.Wire.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * The pointer service as any node sees it. Thread-safe. Futures complete on an event loop, so what follows them must not
+ * block.
+ */
+public final class RemotePointerStore implements PointerStore, AutoCloseable {
+    /** Decoding a whole map would hold up the swaps on the event loop, and is too rare to keep a thread for. */
+    private static final Executor RESYNC_THREAD =
+            task -> Thread.ofPlatform().name("pointer-resync").daemon().start(task);
+
+    private final List<NodeConfig> members;
+    private final MemberCalls calls;
+    private final LeaderRoute route;
+    private final EntryQueue entries;
+    private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    public RemotePointerStore(ClusterConfig cluster, PeerNetwork network) {
+        this.members = cluster.with(Role.POINTER);
+        this.calls = new MemberCalls(network);
+        this.route = new LeaderRoute(members, calls);
+        this.entries = new EntryQueue(route);
+    }
+
+    /** Swaps that take more than 16 MiB together go as several entries, one after the other. */
+    @Override
+    public CompletableFuture<List<SwapResult>> swap(List<Swap> swaps) {
+        byte[] encoded = Wire.swaps(swaps);
+        if (encoded.length < Wire.MAX_ENTRY_BYTES) {
+            return commit(encoded, swaps.size())
+                    .thenApply(Outcome::results)
+                    .exceptionally(failure -> unknown(
+                            swaps,
+                            String.valueOf(AlmanacException.unwrap(failure).getMessage())));
+        }
+        if (swaps.size() == 1) {
+            return CompletableFuture.completedFuture(unknown(swaps, "one swap is larger than a log entry"));
+        }
+        List<Swap> rest = swaps.subList(swaps.size() / 2, swaps.size());
+        return swap(swaps.subList(0, swaps.size() / 2)).thenCompose(first -> {
+            CompletableFuture<List<SwapResult>> second = first.getLast() instanceof SwapResult.Unknown(String cause)
+                    ? CompletableFuture.completedFuture(unknown(rest, cause))
+                    : swap(rest);
+            return second.thenApply(results -> {
+                List<SwapResult> all = new ArrayList<>(first);
+                all.addAll(results);
+                return all;
+            });
+        });
+    }
+
+    @Override
+    public CompletableFuture<Long> barrier() {
+        return commit(MemberCalls.EMPTY, 0).thenApply(Outcome::revision);
+    }
+
+    @Override
+    public CompletableFuture<Changes> changesAfter(long revision) {
+        CompletableFuture<Changes> answer = new CompletableFuture<>();
+        onLoop(
+                answer,
+                () -> route.call(Wire.CHANGES + "?after=" + revision, MemberCalls.EMPTY, LeaderRoute.deadlineFromNow())
+                        .map(bytes -> Wire.readChanges(new Decoder(bytes)))
+                        .onComplete(answer::complete, answer::completeExceptionally));
+        return answer.thenCompose(changes ->
+                changes.complete() ? resync(changes.revision()) : CompletableFuture.completedFuture(changes));
+    }
+
+    /** Any member will do, which spreads a crowd of readers and mostly spares the leader. */
+    private CompletableFuture<Changes> resync(long leastRevision) {
+        List<NodeConfig> order = new ArrayList<>(members);
+        Collections.shuffle(order);
+        String uri = Wire.RESYNC + "?least=" + leastRevision;
+        CompletableFuture<Changes> answer = new CompletableFuture<>();
+        onLoop(answer, () -> {
+            CompletableFuture<byte[]> bytes = calls.download(order.getFirst(), uri);
+            for (NodeConfig member : order.subList(1, order.size())) {
+                bytes = bytes.exceptionallyCompose(_ -> calls.download(member, uri));
+            }
+            bytes.thenApplyAsync(image -> answer.complete(Image.read(image).map()), RESYNC_THREAD)
+                    .exceptionally(failure -> answer.completeExceptionally(ErrorCode.UNAVAILABLE.because(
+                            "no pointer node sent its map (" + AlmanacException.unwrap(failure) + "); retry")));
+        });
+        return answer;
+    }
+
+    private CompletableFuture<Outcome> commit(byte[] swaps, int count) {
+        EntryQueue.Call call =
+                new EntryQueue.Call(swaps, count, LeaderRoute.deadlineFromNow(), new CompletableFuture<>());
+        onLoop(call.outcome(), () -> entries.add(call));
+        return call.outcome();
+    }
+
+    /** Runs the task on the event loop, and fails its answer if the store closes first. */
+    private void onLoop(CompletableFuture<?> answer, Runnable task) {
+        Runnable fail =
+                () -> answer.completeExceptionally(ErrorCode.UNAVAILABLE.because("this node is stopping; use another"));
+        onClose.add(fail);
+        answer.whenComplete((_, _) -> onClose.remove(fail));
+        try {
+            if (closed) {
+                fail.run();
+            } else {
+                calls.context().runOnContext(_ -> task.run());
+            }
+        } catch (RejectedExecutionException e) {
+            fail.run();
+        }
+    }
+
+    private static List<SwapResult> unknown(List<Swap> swaps, String cause) {
+        return Collections.nCopies(swaps.size(), new SwapResult.Unknown(cause));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        calls.close();
+        onClose.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,67 @@
+package almanac.server.pointer;
+
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import java.util.List;
+
+/**
+ * What a member says of itself.
+ *
+ * @param voters the members in its cluster.json
+ * @param ticket random, and new for each process and each run; an invitation to a new group names one
+ * @param position what it has applied if it runs, and the end of its log if it waits
+ * @param forced whether the operator has told it not to wait for absent members
+ * @param invited if it founded its group, the tickets of those who may enter with no barrier
+ */
+record Report(
+        String id,
+        List<String> voters,
+        Phase phase,
+        long ticket,
+        Position position,
+        long term,
+        boolean leads,
+        boolean ready,
+        boolean forced,
+        List<Long> invited) {
+    private static final int FORMAT_VERSION = 1;
+
+    enum Phase {
+        /** Reading its disk, fetching an image, starting or stopping. */
+        BUSY,
+        /** Out of every group, with a log that won't change while its ticket stays the same. */
+        WAITING,
+        RUNNING
+    }
+
+    static Report read(byte[] bytes) {
+        Decoder in = new Decoder(bytes).expectFormat(FORMAT_VERSION, "a pointer node's report");
+        return new Report(
+                in.text(),
+                in.list(Decoder::text),
+                Phase.valueOf(in.text()),
+                in.number(),
+                Position.read(in),
+                in.number(),
+                in.flag(),
+                in.flag(),
+                in.flag(),
+                in.list(Decoder::number));
+    }
+
+    byte[] toBytes() {
+        Encoder out = new Encoder().number(FORMAT_VERSION).text(id);
+        out.list(voters, (voter, _) -> out.text(voter)).text(phase.name()).number(ticket);
+        position.write(out).number(term).flag(leads).flag(ready).flag(forced);
+        return out.list(invited, (invitee, _) -> out.number(invitee)).toBytes();
+    }
+
+    boolean runs(long groupId) {
+        return phase == Phase.RUNNING && position.groupId() == groupId;
+    }
+
+    /** Of two members that both think they lead, the later one does. */
+    boolean outranks(Report other) {
+        return position.at(term, 0).isAfter(other.position.at(other.term, 0));
+    }
+}

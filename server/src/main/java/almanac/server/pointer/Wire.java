@@ -1,0 +1,107 @@
+package almanac.server.pointer;
+
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.PointerStore.Condition;
+import almanac.engine.port.PointerStore.Swap;
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.port.PointerStore.Update;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The bytes of log entries, their outcomes and the feed, and the paths that carry them. */
+final class Wire {
+    static final String ENTRY = "/entry";
+    static final String CHANGES = "/changes";
+    static final String RESYNC = "/resync";
+    static final String IMAGE = "/image";
+    static final String JOIN = "/join";
+    static final String REPORT = "/report";
+
+    static final int MAX_ENTRY_BYTES = 16 << 20;
+    private static final int FORMAT_VERSION = 1;
+
+    /** What a log entry did. An entry with no swaps is a barrier. */
+    record Outcome(long revision, List<SwapResult> results) {}
+
+    private Wire() {}
+
+    /** Swaps with no header, so that several calls' worth can be joined by {@link #entry}. */
+    static byte[] swaps(List<Swap> swaps) {
+        Encoder out = new Encoder(128 * swaps.size());
+        for (Swap swap : swaps) {
+            out.list(
+                    swap.conditions(),
+                    (condition, _) -> out.text(condition.key()).number(condition.generation()));
+            out.list(swap.updates(), (update, _) -> putValue(out.text(update.key()), update.value()));
+        }
+        return out.toBytes();
+    }
+
+    static byte[] entry(List<byte[]> swaps) {
+        Encoder out = new Encoder().number(FORMAT_VERSION);
+        swaps.forEach(part -> out.raw(part, 0, part.length));
+        return out.toBytes();
+    }
+
+    static List<Swap> readEntry(byte[] entry) {
+        Decoder in = new Decoder(entry).expectFormat(FORMAT_VERSION, "a pointer log entry");
+        List<Swap> swaps = new ArrayList<>();
+        while (in.hasMore()) {
+            swaps.add(new Swap(
+                    in.list(_ -> new Condition(in.text(), in.number())),
+                    in.list(_ -> new Update(in.text(), readValue(in)))));
+        }
+        if (in.position() != entry.length) {
+            throw new IllegalArgumentException("a pointer log entry is cut short");
+        }
+        return swaps;
+    }
+
+    /** A swap's revision follows from the one before the entry, so a flag for each is enough. */
+    static byte[] outcome(long revisionBefore, boolean[] applied) {
+        Encoder out = new Encoder(applied.length + 16).number(revisionBefore);
+        for (boolean flag : applied) {
+            out.flag(flag);
+        }
+        return out.toBytes();
+    }
+
+    static Outcome readOutcome(byte[] outcome) {
+        Decoder in = new Decoder(outcome);
+        long revision = in.number();
+        List<SwapResult> results = new ArrayList<>();
+        while (in.hasMore()) {
+            results.add(in.flag() ? new SwapResult.Applied(++revision) : new SwapResult.Conflict(revision));
+        }
+        return new Outcome(revision, results);
+    }
+
+    static Encoder putChanges(Encoder out, Changes changes) {
+        return out.number(FORMAT_VERSION)
+                .number(changes.revision())
+                .flag(changes.complete())
+                .list(
+                        changes.changes(),
+                        (change, _) -> putValue(out.text(change.key()).number(change.generation()), change.value()));
+    }
+
+    static Changes readChanges(Decoder in) {
+        in.expectFormat(FORMAT_VERSION, "the pointer feed");
+        return new Changes(in.number(), in.flag(), in.list(_ -> new Change(in.text(), in.number(), readValue(in))));
+    }
+
+    private static void putValue(Encoder out, byte @Nullable [] value) {
+        out.flag(value != null);
+        if (value != null) {
+            out.bytes(value);
+        }
+    }
+
+    private static byte @Nullable [] readValue(Decoder in) {
+        return in.flag() ? in.bytes() : null;
+    }
+}

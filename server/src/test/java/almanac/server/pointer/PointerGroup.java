@@ -1,0 +1,220 @@
+package almanac.server.pointer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.Role;
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.PointerStore.Condition;
+import almanac.engine.port.PointerStore.Swap;
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.port.PointerStore.Update;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** A formatted group of pointer nodes that can run in this process, and a client of it. */
+final class PointerGroup implements AutoCloseable {
+    private static final int FIRST_PORT = 21000;
+    private static final int PORTS = 900;
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger((int) (ProcessHandle.current().pid() * 131 % PORTS));
+
+    final ClusterConfig cluster;
+    final PeerNetwork network;
+    final RemotePointerStore store;
+    private final Map<Integer, PointerService> running = new ConcurrentHashMap<>();
+
+    PointerGroup(Path folder, int members, Map<String, String> settings) throws IOException {
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (int number = 0; number < members; number++) {
+            String id = "p" + number;
+            URI url = URI.create("http://127.0.0.1:1");
+            nodes.add(new NodeConfig(id, List.of(Role.POINTER), url, id, null, null, null, freePort(), freePort()));
+        }
+        cluster = new ClusterConfig(folder, nodes, settings);
+        cluster.write();
+        nodes.forEach(node -> PointerService.format(cluster, node));
+        network = new PeerNetwork(cluster.secret());
+        store = new RemotePointerStore(cluster, network);
+    }
+
+    static PointerGroup started(Path folder, int members, Map<String, String> settings) throws IOException {
+        PointerGroup group = new PointerGroup(folder, members, settings);
+        group.startAll();
+        return group;
+    }
+
+    NodeConfig node(int member) {
+        return cluster.nodes().get(member);
+    }
+
+    PointerService service(int member) {
+        return running.get(member);
+    }
+
+    void start(int... members) {
+        for (int member : members) {
+            running.computeIfAbsent(member, _ -> PointerService.start(cluster, node(member), network));
+        }
+    }
+
+    void startAll() {
+        start(IntStream.range(0, cluster.nodes().size()).toArray());
+        awaitReady();
+    }
+
+    void stop(int... members) {
+        IntStream.of(members)
+                .parallel()
+                .forEach(member -> running.remove(member).close());
+    }
+
+    void stopAll() {
+        stop(running.keySet().stream().mapToInt(member -> member).toArray());
+    }
+
+    void awaitReady() {
+        await("every running member is ready", () -> running.values().stream().allMatch(PointerService::isReady));
+    }
+
+    void awaitRole(int member, String role) {
+        await(
+                "p" + member + " is " + role,
+                () -> role.equals(service(member).status().get("role")));
+    }
+
+    Path folder(int member) {
+        return cluster.folderOf(node(member));
+    }
+
+    void wipe(int member) throws IOException {
+        FileUtils.deleteFully(folder(member));
+    }
+
+    /** The member must be stopped or frozen. */
+    void saveDisk(int member) throws IOException {
+        FileUtils.deleteFully(saved(member));
+        copy(folder(member), saved(member));
+    }
+
+    void rollBack(int member) throws IOException {
+        wipe(member);
+        copy(saved(member), folder(member));
+    }
+
+    List<Path> files(int member, String prefix) throws IOException {
+        try (Stream<Path> files = Files.walk(folder(member))) {
+            return files.filter(file -> file.getFileName().toString().startsWith(prefix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    static Swap swap(String key, long generation, String value) {
+        return new Swap(List.of(new Condition(key, generation)), List.of(new Update(key, value.getBytes(UTF_8))));
+    }
+
+    /** Writes until it is acknowledged. */
+    void put(String key, String value) {
+        Swap swap = new Swap(List.of(), List.of(new Update(key, value.getBytes(UTF_8))));
+        await("a swap applies", () -> store.swap(List.of(swap)).join().getFirst() instanceof SwapResult.Applied);
+    }
+
+    /** The whole map after a barrier, as a new reader gets it from the feed. */
+    Map<String, String> read() {
+        Mirror mirror = new Mirror();
+        await("a new reader catches up", () -> mirror.catchUp(store.barrier().join()));
+        Map<String, String> values = new HashMap<>();
+        mirror.entries.forEach((key, change) -> values.put(key, new String(change.value(), UTF_8)));
+        return values;
+    }
+
+    final class Mirror {
+        final Map<String, Change> entries = new HashMap<>();
+        long revision;
+
+        boolean catchUp(long target) {
+            while (revision < target) {
+                Changes changes = store.changesAfter(revision).join();
+                if (changes.revision() < revision) {
+                    throw new AssertionError("the feed went from " + revision + " back to " + changes.revision());
+                }
+                if (changes.complete()) {
+                    entries.clear();
+                }
+                changes.changes()
+                        .forEach(change ->
+                                entries.compute(change.key(), (_, _) -> change.value() == null ? null : change));
+                revision = changes.revision();
+            }
+            return true;
+        }
+    }
+
+    /** A condition that throws an exception counts as not met yet. */
+    static void await(String what, Callable<Boolean> condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(90);
+        Exception last = null;
+        while (System.nanoTime() - deadline < 0) {
+            try {
+                if (condition.call()) {
+                    return;
+                }
+            } catch (Exception e) {
+                last = e;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+        throw new AssertionError("timed out waiting until " + what, last);
+    }
+
+    private Path saved(int member) {
+        return cluster.folder().resolve("saved-" + member);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        }
+    }
+
+    private static int freePort() throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            int port = FIRST_PORT + NEXT_PORT.getAndIncrement() % PORTS;
+            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return socket.getLocalPort();
+            } catch (IOException e) {
+                if (attempt == PORTS) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        stopAll();
+    }
+}
