@@ -1,0 +1,109 @@
+package almanac.server.store;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.ObjectStore.Listed;
+import io.vertx.core.buffer.Buffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Listing and deleting, which go to every store node. */
+final class Broadcasts {
+    private static final long GRACE_MILLIS = 250;
+
+    private final Line line;
+    private final Placement placement;
+
+    Broadcasts(Line line, Placement placement) {
+        this.line = line;
+        this.placement = placement;
+    }
+
+    CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
+        return listInto(new ArrayList<>(), prefix, after, limit);
+    }
+
+    CompletableFuture<Void> delete(List<String> names) {
+        CompletableFuture<?> done = CompletableFuture.completedFuture(null);
+        for (int start = 0; start < names.size(); start += Wire.MAX_PAGE) {
+            List<String> page = names.subList(start, Math.min(names.size(), start + Wire.MAX_PAGE));
+            done = done.thenCompose(before ->
+                    new Round<>(Function.identity(), any -> true).start(Wire.DELETE, Wire.NAMES.encode(page)));
+        }
+        return done.thenAccept(all -> {});
+    }
+
+    private CompletableFuture<List<Listed>> listInto(List<Listed> listed, String prefix, String after, int limit) {
+        int page = Math.min(Wire.MAX_PAGE, limit - listed.size());
+        return new Round<>(Wire.LISTING::decode, Wire.Listing::ready)
+                .start(Wire.LIST, Wire.QUERY.encode(new Wire.Query(prefix, after, page)))
+                .thenCompose(listings -> {
+                    TreeMap<String, Seal> merged = new TreeMap<>();
+                    listings.forEach(listing -> listing.seals()
+                            .forEach(seal -> merged.merge(seal.name(), seal, (a, b) -> b.supersedes(a) ? b : a)));
+                    merged.values().stream()
+                            .limit(page)
+                            .forEach(seal -> listed.add(new Listed(seal.name(), seal.length())));
+                    return merged.size() < page || listed.size() == limit
+                            ? CompletableFuture.completedFuture(listed)
+                            : listInto(listed, prefix, listed.getLast().name(), limit);
+                });
+    }
+
+    /** One request to all nodes. It needs answers that cover every majority, and gives the other nodes a short grace. */
+    private final class Round<T> {
+        private final Function<Buffer, T> decode;
+        private final Predicate<T> counts;
+        private final Set<Replica> pending = new HashSet<>(placement.nodes());
+        private final List<T> answers = new ArrayList<>();
+        private final CompletableFuture<List<T>> result = new CompletableFuture<>();
+        private int counted;
+
+        Round(Function<Buffer, T> decode, Predicate<T> counts) {
+            this.decode = decode;
+            this.counts = counts;
+        }
+
+        CompletableFuture<List<T>> start(String path, Buffer body) {
+            for (Replica replica : placement.nodes()) {
+                line.post(replica.node(), path, body, Patience.with(Lane.BULK, replica))
+                        .thenApply(decode)
+                        .whenComplete((answer, failure) -> answered(replica, answer));
+            }
+            return result;
+        }
+
+        private synchronized void answered(Replica replica, @Nullable T answer) {
+            pending.remove(replica);
+            if (answer != null) {
+                answers.add(answer);
+                counted += counts.test(answer) ? 1 : 0;
+            }
+            if (counted + pending.size() < placement.coversAll()) {
+                result.completeExceptionally(ErrorCode.UNAVAILABLE.because(
+                        "fewer than " + placement.coversAll() + " store nodes are ready; start the others"));
+            } else if (counted >= placement.coversAll()) {
+                finishUnlessAwaited();
+            }
+        }
+
+        private synchronized void finishUnlessAwaited() {
+            if (pending.stream().allMatch(Replica::isSuspect)) {
+                finish();
+            } else {
+                line.after(GRACE_MILLIS, this::finish);
+            }
+        }
+
+        private synchronized void finish() {
+            result.complete(List.copyOf(answers));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package almanac.server.store;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable objects of this node: by name, in name order, and in order of arrival. It does no I/O. Changes take its
+ * lock, and reads don't.
+ */
+final class Catalog {
+    private record Entry(Stored stored, long arrival, long arrivedAtNanos) {}
+
+    private final Map<String, Entry> byName = new ConcurrentHashMap<>();
+    private final ConcurrentNavigableMap<String, Entry> inNameOrder = new ConcurrentSkipListMap<>();
+    private final ConcurrentNavigableMap<Long, Entry> inArrivalOrder = new ConcurrentSkipListMap<>();
+    private final Cache<String, Boolean> recentlyDeleted = Caffeine.newBuilder()
+            .maximumSize(300_000)
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .build();
+    private final long run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    private volatile long lastArrival;
+    private volatile long largeBytes;
+    private volatile long largeFiles;
+
+    @Nullable
+    Stored find(String name) {
+        Entry entry = byName.get(name);
+        return entry == null ? null : entry.stored;
+    }
+
+    /** Adds the object if the condition holds for what has its name now. Returns what is left over, to be freed. */
+    synchronized @Nullable Stored add(Stored stored, Predicate<@Nullable Stored> condition) {
+        String name = stored.seal().name();
+        Entry old = byName.get(name);
+        if (!condition.test(old == null ? null : old.stored)) {
+            return stored;
+        }
+        Entry entry = new Entry(stored, lastArrival + 1, System.nanoTime());
+        count(stored, 1);
+        byName.put(name, entry);
+        inNameOrder.put(name, entry);
+        inArrivalOrder.put(entry.arrival, entry);
+        lastArrival = entry.arrival;
+        recentlyDeleted.invalidate(name);
+        return forget(old);
+    }
+
+    synchronized @Nullable Stored remove(String name) {
+        recentlyDeleted.put(name, true);
+        inNameOrder.remove(name);
+        return forget(byName.remove(name));
+    }
+
+    boolean wasRecentlyDeleted(String name) {
+        return recentlyDeleted.getIfPresent(name) != null;
+    }
+
+    List<Seal> list(String prefix, String after, int limit) {
+        var tail = after.compareTo(prefix) < 0 ? inNameOrder.tailMap(prefix, true) : inNameOrder.tailMap(after, false);
+        List<Seal> seals = new ArrayList<>();
+        for (Entry entry : tail.values()) {
+            if (seals.size() == limit || !entry.stored.seal().name().startsWith(prefix)) {
+                break;
+            }
+            seals.add(entry.stored.seal());
+        }
+        return seals;
+    }
+
+    /** What arrived after a cursor, and long enough ago. A cursor from another run starts again from the beginning. */
+    Wire.Arrivals arrivals(Wire.Cursor cursor, long minAgeMillis) {
+        long last = lastArrival;
+        long reached = cursor.run() == run ? cursor.arrival() : 0;
+        long now = System.nanoTime();
+        List<Seal> seals = new ArrayList<>();
+        Collection<Entry> entries = inArrivalOrder
+                .subMap(Math.min(reached, last), false, last, true)
+                .values();
+        for (Entry entry : entries) {
+            if (seals.size() == Wire.MAX_PAGE || now - entry.arrivedAtNanos < minAgeMillis * 1_000_000) {
+                return new Wire.Arrivals(seals, new Wire.Cursor(run, reached), last);
+            }
+            seals.add(entry.stored.seal());
+            reached = entry.arrival;
+        }
+        return new Wire.Arrivals(seals, new Wire.Cursor(run, last), last);
+    }
+
+    int objects() {
+        return byName.size();
+    }
+
+    long largeBytes() {
+        return largeBytes;
+    }
+
+    long largeFiles() {
+        return largeFiles;
+    }
+
+    private @Nullable Stored forget(@Nullable Entry entry) {
+        if (entry == null) {
+            return null;
+        }
+        inArrivalOrder.remove(entry.arrival);
+        count(entry.stored, -1);
+        return entry.stored;
+    }
+
+    private synchronized void count(Stored stored, long sign) {
+        switch (stored) {
+            case Stored.InLog record -> record.file().countLive(sign * LogFile.recordBytes(record.seal()));
+            case Stored.InFile file -> {
+                largeBytes += sign * file.seal().sealedBytes();
+                largeFiles += sign;
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package almanac.server.store;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.format.CorruptFileException;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One lane of a store node: a port, with event loops and disk threads of its own. */
+final class LaneServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LaneServer.class);
+    private static final long MAX_SENDER_PAUSE_MILLIS = 15_000;
+
+    /** What both lanes serve. A node that isn't ready takes puts and serves what it has, but vouches for no absence. */
+    record Node(LocalObjects objects, LocalReads reads, BooleanSupplier recovered, BooleanSupplier ready) {}
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final Lane lane;
+    private final Node node;
+    private final PeerNetwork network;
+    private final int loopCount;
+    private final Vertx loops;
+    private final ExecutorService readers;
+    private final ExecutorService writers;
+
+    LaneServer(Lane lane, Node node, PeerNetwork network) {
+        String name = "store-" + lane.name().toLowerCase(Locale.ROOT);
+        this.lane = lane;
+        this.node = node;
+        this.network = network;
+        this.loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / (lane == Lane.BULK ? 4 : 8), 1, 8);
+        this.loops = PeerNetwork.eventLoops(loopCount);
+        this.readers = Threads.pool(name + "-read", 8);
+        this.writers = Threads.pool(name + "-write", 32);
+    }
+
+    void listen(String host, int port) {
+        HttpServerOptions options = network.serverOptions(host, port)
+                .setHttp2ClearTextEnabled(false)
+                .setMaxChunkSize(IncomingBody.CHUNK_BYTES);
+        Supplier<Deployable> server = () -> context -> loops.createHttpServer(options)
+                .connectionHandler(connection -> connection.exceptionHandler(e -> LOG.debug("connection lost", e)))
+                .requestHandler(request -> guarded(request, () -> route(request)))
+                .listen();
+        loops.deployVerticle(server, new DeploymentOptions().setInstances(loopCount))
+                .await();
+    }
+
+    @Override
+    public void close() {
+        loops.close().await();
+        readers.close();
+        writers.close();
+    }
+
+    private void route(HttpServerRequest request) {
+        if (!network.isFromNode(request)) {
+            throw ErrorCode.UNAUTHORIZED.because("only nodes may call the store");
+        }
+        if (!node.recovered.getAsBoolean()) {
+            throw ErrorCode.UNAVAILABLE.because("the node is starting");
+        }
+        String path = request.path();
+        if (path.startsWith(Wire.OBJECT)) {
+            String name = ObjectRules.checkName(path.substring(Wire.OBJECT.length()));
+            if (request.method().equals(HttpMethod.PUT)) {
+                put(request, name);
+            } else {
+                offload(readers, request, () -> send(request, name));
+            }
+        } else if (path.equals(Wire.STATE)) {
+            request.response().end(Wire.FLAG.encode(node.objects.space().hasRoomForUploads()));
+        } else if (contentLength(request) > Wire.MAX_REQUEST_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("split the request");
+        } else {
+            // Freeing files is slow, and mustn't hold up reads.
+            ExecutorService pool = path.equals(Wire.DELETE) || path.equals(Wire.VERIFY) ? writers : readers;
+            request.body()
+                    .onSuccess(body ->
+                            offload(pool, request, () -> request.response().end(answer(path, body))));
+        }
+    }
+
+    private Buffer answer(String path, Buffer body) throws IOException {
+        // Read first: a node that becomes ready in the middle of a request may have looked too early.
+        boolean ready = node.ready.getAsBoolean();
+        Catalog catalog = node.objects.catalog();
+        return switch (path) {
+            case Wire.READ -> read(Wire.RANGES.decode(body), ready);
+            case Wire.LIST -> {
+                Wire.Query query = Wire.QUERY.decode(body);
+                List<Seal> seals =
+                        catalog.list(query.prefix(), query.after(), Math.clamp(query.limit(), 1, Wire.MAX_PAGE));
+                yield Wire.LISTING.encode(new Wire.Listing(ready, seals));
+            }
+            case Wire.ARRIVALS -> {
+                Wire.Since since = Wire.SINCE.decode(body);
+                yield Wire.PAGE.encode(catalog.arrivals(since.cursor(), since.minAgeMillis()));
+            }
+            case Wire.DELETE -> {
+                node.objects.delete(Wire.NAMES.decode(body));
+                yield Buffer.buffer();
+            }
+            case Wire.VERIFY -> {
+                Wire.NAMES.decode(body).forEach(name -> node.reads.verify(name, bytes -> {}));
+                yield Buffer.buffer();
+            }
+            default -> throw ErrorCode.NOT_FOUND.because("no such call");
+        };
+    }
+
+    private Buffer read(List<Wire.Range> ranges, boolean ready) {
+        List<Wire.Answer> answers = new ArrayList<>(ranges.size());
+        int bytes = 0;
+        for (Wire.Range range : ranges) {
+            if (range.length() < 0 || range.length() > Wire.MAX_READ_BYTES || bytes > 2 * Wire.MAX_READ_BYTES) {
+                throw ErrorCode.TOO_LARGE.because("split the read");
+            }
+            Wire.Answer answer = node.reads.range(range);
+            boolean unsure = answer.found() == Wire.Found.NO && !ready;
+            answers.add(unsure ? new Wire.Answer(Wire.Found.UNSURE, answer.bytes()) : answer);
+            bytes += answer.bytes().remaining() + 5;
+        }
+        return Wire.ANSWERS.encode(answers, bytes + 8);
+    }
+
+    private void put(HttpServerRequest request, String name) {
+        if (contentLength(request) <= new Seal(name, Stored.MAX_SMALL_BYTES, 0, 0).sealedBytes()) {
+            request.body()
+                    .onSuccess(body -> guarded(
+                            request,
+                            () -> node.objects
+                                    .saveSmall(name, Wire.view(body), lane, old -> true)
+                                    .whenComplete((done, failure) -> finish(request, failure))));
+            return;
+        }
+        IncomingBody body = new IncomingBody(request.connection(), millis -> millis > MAX_SENDER_PAUSE_MILLIS);
+        try {
+            writers.execute(() -> guarded(request, () -> {
+                try (body) {
+                    node.objects.saveLarge(name, body, lane, old -> true);
+                }
+                finish(request, null);
+            }));
+        } catch (RejectedExecutionException e) {
+            body.abort();
+        }
+    }
+
+    /** A large object goes out unread, by sendfile. The receiver verifies it, and reports a corrupt one. */
+    private void send(HttpServerRequest request, String name) throws IOException {
+        boolean ready = node.ready.getAsBoolean();
+        if (node.objects.catalog().find(name) instanceof Stored.InFile file) {
+            FileChannel channel;
+            try {
+                channel = FileChannel.open(file.path());
+            } catch (IOException e) {
+                node.reads.verify(name, bytes -> {});
+                throw ErrorCode.UNAVAILABLE.because("the object's file is gone");
+            }
+            request.response().sendFile(channel).onComplete(sent -> guarded(request, channel::close));
+            return;
+        }
+        Wire.Answer answer = node.reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
+        int status = switch (answer.found()) {
+            case YES -> 200;
+            case NO -> ready ? ErrorCode.NOT_FOUND.status() : Wire.UNSURE_STATUS;
+            case CORRUPT -> Wire.CORRUPT_STATUS;
+            case UNSURE, OUTSIDE -> Wire.UNSURE_STATUS;
+        };
+        request.response().setStatusCode(status).end(Wire.wrap(answer.bytes()));
+    }
+
+    private static long contentLength(HttpServerRequest request) {
+        String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        if (length == null) {
+            throw ErrorCode.INVALID_REQUEST.because("send a Content-Length");
+        }
+        return Long.parseLong(length);
+    }
+
+    private static void offload(ExecutorService pool, HttpServerRequest request, Step step) {
+        guarded(request, () -> pool.execute(() -> guarded(request, step)));
+    }
+
+    private static void guarded(HttpServerRequest request, Step step) {
+        try {
+            step.run();
+        } catch (IOException | RuntimeException e) {
+            finish(request, e);
+        }
+    }
+
+    private static void finish(HttpServerRequest request, @Nullable Throwable failure) {
+        if (!request.response().ended() && !request.response().closed()) {
+            int status = failure == null
+                    ? 200
+                    : codeOf(AlmanacException.unwrap(failure)).status();
+            request.response().setStatusCode(status).end();
+        }
+    }
+
+    private static ErrorCode codeOf(Throwable failure) {
+        return switch (failure) {
+            case AlmanacException expected -> expected.code();
+            case IllegalArgumentException _, CorruptFileException _ -> ErrorCode.INVALID_REQUEST;
+            case RejectedExecutionException _ -> ErrorCode.UNAVAILABLE;
+            // Java has no type for ENOSPC and EDQUOT.
+            case IOException e
+            when String.valueOf(e.getMessage()).matches("(?s).*(No space left|quota exceeded).*") ->
+                ErrorCode.STORAGE_FULL;
+            default -> {
+                LOG.warn("a store request failed: {}", failure.toString());
+                yield ErrorCode.INTERNAL;
+            }
+        };
+    }
+}

@@ -1,0 +1,100 @@
+package almanac.server.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.format.CorruptFileException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A folder with a file for each large object, called {@code name.with.dots_number}. No path is used twice, so a
+ * reader, a delete and a new put of one name never meet in a file.
+ */
+final class LargeObjectFiles {
+    private static final Pattern FILE = Pattern.compile("([a-z0-9][a-z0-9.-]{0,127})_([0-9a-f]{16})");
+    private static final String DRAFT = "_draft";
+
+    private final Path folder;
+    private final AtomicLong numbers = new AtomicLong();
+    private final long sliceBytes;
+    private final Semaphore bulkSyncs;
+
+    LargeObjectFiles(Path folder, StoreSettings settings) {
+        this.folder = folder;
+        this.sliceBytes = settings.syncSliceBytes();
+        this.bulkSyncs = new Semaphore(settings.bulkSyncs(), true);
+    }
+
+    /** The objects from earlier runs. One whose header is unreadable stays known, so that reads report it corrupt. */
+    List<Stored.InFile> recover() throws IOException {
+        List<Stored.InFile> found = new ArrayList<>();
+        for (Path path : Disk.durableFiles(folder)) {
+            Matcher file = FILE.matcher(path.getFileName().toString());
+            if (file.matches()) {
+                numbers.accumulateAndGet(HexFormat.fromHexDigitsToLong(file.group(2)), Math::max);
+                found.add(new Stored.InFile(sealOf(file.group(1).replace('.', '/'), path), path));
+            } else if (path.toString().endsWith(DRAFT)) {
+                Files.delete(path);
+            }
+        }
+        return found;
+    }
+
+    /**
+     * Blocks until the object is durable. Bulk data is synced slice by slice, a few slices at a time, so that a small
+     * sync on the same disk never finds much ahead of it.
+     */
+    Stored.InFile write(SealedReader reader, Lane lane) throws IOException {
+        Seal seal = reader.seal();
+        String file = "%s_%016x".formatted(seal.name().replace('/', '.'), numbers.incrementAndGet());
+        Path draft = folder.resolve(file + DRAFT);
+        try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+            Disk.write(channel, 0, reader.prefix());
+            reader.readContent((position, piece) -> {
+                if (position > 0 && position % sliceBytes == 0) {
+                    sync(channel, lane);
+                }
+                Disk.write(channel, seal.prefixBytes() + position, piece);
+            });
+            sync(channel, lane);
+            Path path = Files.move(draft, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
+            Disk.syncFolder(folder);
+            return new Stored.InFile(seal, path);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private void sync(FileChannel channel, Lane lane) throws IOException {
+        int permits = lane == Lane.BULK ? 1 : 0;
+        if (permits > 0) {
+            bulkSyncs.acquireUninterruptibly();
+        }
+        try {
+            channel.force(false);
+        } finally {
+            bulkSyncs.release(permits);
+        }
+    }
+
+    private static Seal sealOf(String name, Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            return Seal.read(name, Disk.from(channel, 0));
+        } catch (CorruptFileException | EOFException e) {
+            return Seal.unreadable(name);
+        }
+    }
+}

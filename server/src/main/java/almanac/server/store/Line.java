@@ -1,0 +1,211 @@
+package almanac.server.store;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop with its own connections to one lane of the store nodes. Any thread may call it. */
+final class Line {
+    private static final int CONNECTIONS_PER_NODE = 32;
+    private static final int MAX_WAITING_PER_NODE = 16_384;
+    private static final int CHECK_MILLIS = 50;
+
+    /** The status of a GET, with the body still to be read and closed. */
+    record Download(int status, IncomingBody body) {}
+
+    /** A call that is under way. It is given up, and its connection closed, once its patience runs out. */
+    private static final class Call<T> {
+        final CompletableFuture<T> result = new CompletableFuture<>();
+        final long startNanos = System.nanoTime();
+        final NodeConfig node;
+        final LongPredicate givesUpAfterMillis;
+        volatile @Nullable HttpClientRequest request;
+
+        Call(NodeConfig node, LongPredicate givesUpAfterMillis) {
+            this.node = node;
+            this.givesUpAfterMillis = givesUpAfterMillis;
+        }
+
+        void fail(String cause) {
+            result.completeExceptionally(ErrorCode.UNAVAILABLE.because("store node " + node.id() + ": " + cause));
+        }
+    }
+
+    private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
+    private final Lane lane;
+    private final PeerNetwork network;
+    private final Context context;
+    private final HttpClient client;
+    private volatile boolean closed;
+
+    Line(Vertx loops, Lane lane, PeerNetwork network) {
+        this.lane = lane;
+        this.network = network;
+        this.context = ((VertxInternal) loops).createEventLoopContext();
+        this.client = loops.httpClientBuilder()
+                .with(network.clientOptions().setMaxChunkSize(IncomingBody.CHUNK_BYTES))
+                .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE).setMaxWaitQueueSize(MAX_WAITING_PER_NODE))
+                .withConnectHandler(connection -> connection.exceptionHandler(reportedByItsCall -> {}))
+                .build();
+        every(CHECK_MILLIS, this::giveUpOverdue);
+    }
+
+    void execute(Runnable task) {
+        context.runOnContext(ignored -> task.run());
+    }
+
+    void every(long millis, Runnable task) {
+        execute(() -> context.owner().setPeriodic(millis, timer -> task.run()));
+    }
+
+    /** Returns what cancels the task. */
+    Runnable after(long millis, Runnable task) {
+        long timer = ((ContextInternal) context).setTimer(millis, id -> task.run());
+        return () -> context.owner().cancelTimer(timer);
+    }
+
+    CompletableFuture<Buffer> post(NodeConfig node, String path, Buffer body, LongPredicate givesUpAfterMillis) {
+        return start(
+                node,
+                HttpMethod.POST,
+                path,
+                givesUpAfterMillis,
+                (request, call) -> expectSuccess(request.send(body), call));
+    }
+
+    CompletableFuture<Buffer> put(
+            NodeConfig node, String name, byte[] prefix, byte[] content, LongPredicate givesUpAfterMillis) {
+        return start(node, HttpMethod.PUT, Wire.OBJECT + name, givesUpAfterMillis, (request, call) -> {
+            expectSuccess(request.response(), call);
+            if (content.length <= Stored.MAX_SMALL_BYTES) {
+                request.end(Wire.wrap(ByteBuffer.wrap(prefix), ByteBuffer.wrap(content)));
+            } else {
+                request.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(prefix.length + content.length));
+                request.write(Wire.wrap(ByteBuffer.wrap(prefix)));
+                pump(request, content, 0);
+            }
+        });
+    }
+
+    /** The patience applies to the wait for the answer, and then to each pause in its body. */
+    CompletableFuture<Download> download(NodeConfig node, String name, LongPredicate givesUpAfterMillis) {
+        return start(node, HttpMethod.GET, Wire.OBJECT + name, givesUpAfterMillis, (request, call) -> {
+            IncomingBody body = new IncomingBody(request.connection(), givesUpAfterMillis.or(millis -> closed));
+            request.send().onComplete((response, failure) -> {
+                if (failure != null) {
+                    call.fail(failure.toString());
+                    body.abort();
+                    return;
+                }
+                response.exceptionHandler(reportedByTheBody -> {});
+                if (!call.result.complete(new Download(response.statusCode(), body))) {
+                    body.abort();
+                }
+            });
+        });
+    }
+
+    /** Fails what is under way. The owner of the event loops closes them. */
+    void close() {
+        closed = true;
+        calls.forEach(call -> call.fail("this node is stopping"));
+    }
+
+    private <T> CompletableFuture<T> start(
+            NodeConfig node,
+            HttpMethod method,
+            String path,
+            LongPredicate givesUpAfterMillis,
+            BiConsumer<HttpClientRequest, Call<T>> send) {
+        Call<T> call = new Call<>(node, givesUpAfterMillis);
+        calls.add(call);
+        // A call that has ended lets go of its content, even while it still waits for a connection.
+        var sender = new AtomicReference<>(send);
+        call.result.whenComplete((result, failure) -> {
+            calls.remove(call);
+            sender.set((request, ended) -> request.reset());
+        });
+        int port = requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort());
+        try {
+            if (closed) {
+                throw new RejectedExecutionException();
+            }
+            execute(() -> client.request(network.request(method, node.host(), port, path))
+                    .onFailure(failure -> call.fail(failure.toString()))
+                    .onSuccess(request -> {
+                        call.request = request.exceptionHandler(failure -> call.fail(failure.toString()));
+                        requireNonNull(sender.get()).accept(request, call);
+                    }));
+        } catch (RejectedExecutionException e) {
+            call.fail("this node is stopping");
+        }
+        return call.result;
+    }
+
+    /** Chunk by chunk, since Netty copies whatever it is given to direct memory at once. */
+    private static void pump(HttpClientRequest request, byte[] content, int offset) {
+        int length = Math.min(IncomingBody.CHUNK_BYTES, content.length - offset);
+        Buffer chunk = Wire.wrap(ByteBuffer.wrap(content, offset, length));
+        if (offset + length == content.length) {
+            request.end(chunk);
+        } else {
+            Context context = Vertx.currentContext();
+            request.write(chunk)
+                    .onSuccess(written -> context.runOnContext(next -> pump(request, content, offset + length)));
+        }
+    }
+
+    private static void expectSuccess(Future<HttpClientResponse> answer, Call<Buffer> call) {
+        answer.compose(response -> response.body().onSuccess(body -> {
+                    if (response.statusCode() == 200) {
+                        call.result.complete(body);
+                    } else if (response.statusCode() == ErrorCode.STORAGE_FULL.status()) {
+                        call.result.completeExceptionally(DiskSpace.full());
+                    } else {
+                        call.fail("answered " + response.statusCode() + " " + response.statusMessage());
+                    }
+                }))
+                .onFailure(failure -> call.fail(failure.toString()));
+    }
+
+    private void giveUpOverdue() {
+        long now = System.nanoTime();
+        for (Call<?> call : calls) {
+            if (call.givesUpAfterMillis.test((now - call.startNanos) / 1_000_000)) {
+                HttpClientRequest request = call.request;
+                call.fail("no answer in time");
+                if (request != null) {
+                    // Not Vert.x's close, which first waits for unsent bytes that a frozen node never takes.
+                    ((ConnectionBase) request.connection())
+                            .channelHandlerContext()
+                            .close();
+                }
+            }
+        }
+    }
+}

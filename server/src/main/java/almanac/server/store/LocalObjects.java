@@ -1,0 +1,176 @@
+package almanac.server.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import almanac.engine.port.ObjectStore.Lane;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes and deletes the objects in this node's folder. An object enters the catalog only once it is durable. */
+final class LocalObjects implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
+
+    private final Catalog catalog = new Catalog();
+    private final Set<LogFile> logFiles = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> arriving = new ConcurrentHashMap<>();
+    private final AtomicLong logNumbers = new AtomicLong();
+    private final Path logFolder;
+    private final FileChannel lock;
+    private final DiskSpace space;
+    private final LargeObjectFiles largeFiles;
+    private final SmallObjectLog promptLog;
+    private final SmallObjectLog bulkLog;
+
+    LocalObjects(Path folder, StoreSettings settings) throws IOException {
+        lock = FileChannel.open(Disk.createFolder(folder).resolve("lock"), CREATE, WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new IOException("another process is using " + folder + "; stop it first");
+        }
+        logFolder = folder.resolve("small");
+        space = new DiskSpace(folder, settings.capacityBytes());
+        largeFiles = new LargeObjectFiles(folder.resolve("large"), settings);
+        int fileBytes = settings.logFileBytes();
+        promptLog = new SmallObjectLog("store-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
+        bulkLog =
+                new SmallObjectLog("store-bulk-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
+    }
+
+    /** Finds what earlier runs left. It comes before any other call. */
+    void recover() throws IOException {
+        List<Stored> found = new ArrayList<>(largeFiles.recover());
+        for (Path path : Disk.durableFiles(logFolder)) {
+            if (LogFile.isLog(path)) {
+                LogFile file = LogFile.open(path);
+                logFiles.add(file);
+                logNumbers.set(file.number());
+                found.addAll(file.scan());
+            }
+        }
+        for (Stored stored : found) {
+            publish(stored, old -> old == null || !old.seal().supersedes(stored.seal()));
+        }
+        freeDeadLogs();
+    }
+
+    /** Never blocks. The condition is asked, once the object is durable, about what has its name then. */
+    CompletableFuture<Void> saveSmall(
+            String name, ByteBuffer sealed, Lane lane, Predicate<@Nullable Stored> condition) {
+        Seal seal = Seal.verified(name, sealed);
+        if (seal.length() > Stored.MAX_SMALL_BYTES) {
+            throw new IllegalArgumentException(name + " is too large for a log");
+        }
+        space.claim(seal.sealedBytes(), lane);
+        return (lane == Lane.PROMPT ? promptLog : bulkLog)
+                .append(seal, sealed, stored -> publish(stored, condition))
+                .whenComplete((done, failure) -> space.settle(seal.sealedBytes()));
+    }
+
+    void saveLarge(String name, Seal.Source source, Lane lane, Predicate<@Nullable Stored> condition)
+            throws IOException {
+        SealedReader reader = new SealedReader(name, source);
+        space.claim(reader.seal().sealedBytes(), lane);
+        arriving.merge(name, 1, Integer::sum);
+        try {
+            publish(largeFiles.write(reader, lane), condition);
+        } finally {
+            arriving.computeIfPresent(name, (key, count) -> count == 1 ? null : count - 1);
+            space.settle(reader.seal().sealedBytes());
+        }
+    }
+
+    boolean isArriving(String name) {
+        return arriving.containsKey(name);
+    }
+
+    void delete(List<String> names) throws IOException {
+        List<Stored> removed =
+                names.stream().map(catalog::remove).filter(Objects::nonNull).toList();
+        removed.forEach(this::free);
+        freeDeadLogs();
+    }
+
+    /** Deletes the log files that hold nothing live, and measures the free space again. */
+    void freeDeadLogs() throws IOException {
+        for (LogFile file : List.copyOf(logFiles)) {
+            if (file.isDead() && logFiles.remove(file)) {
+                file.delete();
+            }
+        }
+        space.measure(bytes());
+    }
+
+    List<LogFile> sparseLogs() {
+        return logFiles.stream().filter(LogFile::isSparse).toList();
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    DiskSpace space() {
+        return space;
+    }
+
+    long files() {
+        return catalog.largeFiles() + logFiles.size();
+    }
+
+    long bytes() {
+        return catalog.largeBytes() + logFiles.stream().mapToLong(LogFile::size).sum();
+    }
+
+    @Override
+    public void close() throws IOException {
+        promptLog.close();
+        bulkLog.close();
+        for (LogFile file : logFiles) {
+            file.channel().close();
+        }
+        lock.close();
+    }
+
+    private void publish(Stored stored, Predicate<@Nullable Stored> condition) {
+        Stored leftOver = catalog.add(stored, condition);
+        if (leftOver != null) {
+            free(leftOver);
+        }
+    }
+
+    private void free(Stored stored) {
+        try {
+            switch (stored) {
+                case Stored.InFile file -> Files.deleteIfExists(file.path());
+                case Stored.InLog record -> {
+                    if (!record.file().isDead()) {
+                        record.file().markDeleted(record);
+                    }
+                }
+            }
+        } catch (ClosedChannelException e) {
+            LOG.debug("the log that held {} is gone already", stored.seal().name());
+        } catch (IOException e) {
+            LOG.warn(
+                    "could not free {}; it comes back at a restart",
+                    stored.seal().name(),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package almanac.server.store;
+
+import almanac.format.CorruptFileException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verified reads of this node's objects. It remembers which ones failed, for repair to replace. All calls block. */
+final class LocalReads {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalReads.class);
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+    private interface Reading {
+        Wire.Answer from(Seal seal, FileChannel channel, long start) throws IOException;
+    }
+
+    private final Catalog catalog;
+    private final Map<String, Stored> corrupt = new ConcurrentHashMap<>();
+    private final AtomicLong corruptFound = new AtomicLong();
+
+    LocalReads(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    Wire.Answer range(Wire.Range range) {
+        return read(range.name(), (seal, channel, start) -> {
+            if (range.offset() == Wire.Range.SEALED && seal.length() <= Stored.MAX_SMALL_BYTES) {
+                ByteBuffer sealed = Disk.read(channel, start, seal.sealedBytes());
+                Seal.verified(seal.name(), sealed);
+                return new Wire.Answer(Wire.Found.YES, sealed);
+            }
+            if (range.offset() < 0 || range.length() > seal.length() - range.offset()) {
+                return new Wire.Answer(Wire.Found.OUTSIDE, NOTHING);
+            }
+            int first = range.offset() / Seal.BLOCK_BYTES;
+            int count = Math.ceilDiv(range.offset() + range.length(), Seal.BLOCK_BYTES) - first;
+            int from = first * Seal.BLOCK_BYTES;
+            int length = Math.min(count * Seal.BLOCK_BYTES, seal.length() - from);
+            ByteBuffer blocks = Disk.read(channel, start + seal.prefixBytes() + from, length);
+            seal.verify(first, Disk.read(channel, start + Seal.HEADER_BYTES + 4L * first, 4 * count), blocks);
+            return new Wire.Answer(Wire.Found.YES, blocks.slice(range.offset() - from, range.length()));
+        });
+    }
+
+    /** Checks a whole object, telling {@code pace} the size of each piece. */
+    void verify(String name, IntConsumer pace) {
+        read(name, (seal, channel, start) -> {
+            new SealedReader(name, Disk.from(channel, start))
+                    .readContent((position, piece) -> pace.accept(piece.remaining()));
+            corrupt.remove(name);
+            return new Wire.Answer(Wire.Found.YES, NOTHING);
+        });
+    }
+
+    /** The objects that failed a read, and have been neither replaced nor deleted since. */
+    List<Stored> corrupt() {
+        corrupt.values().removeIf(stored -> !isCurrent(stored));
+        return List.copyOf(corrupt.values());
+    }
+
+    boolean isCorrupt(Stored stored) {
+        return stored.equals(corrupt.get(stored.seal().name()));
+    }
+
+    long corruptFound() {
+        return corruptFound.get();
+    }
+
+    private Wire.Answer read(String name, Reading reading) {
+        for (Stored stored = catalog.find(name); stored != null; stored = catalog.find(name)) {
+            try {
+                return read(stored, reading);
+            } catch (IOException | CorruptFileException e) {
+                // Otherwise it was moved or deleted under the read.
+                if (isCurrent(stored)) {
+                    report(stored, e);
+                    return new Wire.Answer(Wire.Found.CORRUPT, NOTHING);
+                }
+            }
+        }
+        return new Wire.Answer(Wire.Found.NO, NOTHING);
+    }
+
+    private static Wire.Answer read(Stored stored, Reading reading) throws IOException {
+        if (stored.seal().isUnreadable()) {
+            throw new CorruptFileException("its header is corrupt, or from a newer release");
+        }
+        return switch (stored) {
+            case Stored.InLog record ->
+                reading.from(record.seal(), record.file().channel(), LogFile.sealedAt(record));
+            case Stored.InFile file -> {
+                try (FileChannel channel = FileChannel.open(file.path())) {
+                    yield reading.from(file.seal(), channel, 0);
+                }
+            }
+        };
+    }
+
+    private boolean isCurrent(Stored stored) {
+        return stored.equals(catalog.find(stored.seal().name()));
+    }
+
+    private void report(Stored stored, Exception cause) {
+        @Nullable Stored known = corrupt.put(stored.seal().name(), stored);
+        if (!stored.equals(known)) {
+            corruptFound.incrementAndGet();
+            LOG.warn(
+                    "{} is unreadable, and needs a peer's copy: {}",
+                    stored.seal().name(),
+                    cause.toString());
+        }
+    }
+}

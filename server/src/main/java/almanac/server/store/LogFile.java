@@ -1,0 +1,189 @@
+package almanac.server.store;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import almanac.format.CorruptFileException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of small objects, written in groups with one sync each. A record is {@code magic and version | state |
+ * checksum | start of its group | name's length | name | sealed object}. The checksum covers the record's position and
+ * a random salt from the file's name, so content that imitates a record is never taken for one.
+ */
+final class LogFile {
+    private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{8}\\.log");
+    private static final int MAGIC_AND_VERSION = 0x414c5201;
+    private static final int STATE_AT = 4;
+    private static final int CHECKSUM_AT = 5;
+    private static final int GROUP_AT = 9;
+    private static final int NAME_AT = 14;
+    private static final byte LIVE = 0;
+    private static final byte DELETED = (byte) 0xd5;
+
+    private final Path path;
+    private final FileChannel channel;
+    private final long number;
+    private final int salt;
+    private final AtomicLong liveBytes = new AtomicLong();
+    private volatile int size;
+    private volatile boolean finished;
+
+    private LogFile(Path path, FileChannel channel) {
+        String name = path.getFileName().toString();
+        this.path = path;
+        this.channel = channel;
+        this.number = HexFormat.fromHexDigitsToLong(name, 0, 16);
+        this.salt = HexFormat.fromHexDigits(name, 17, 25);
+    }
+
+    static boolean isLog(Path path) {
+        return NAME.matcher(path.getFileName().toString()).matches();
+    }
+
+    static LogFile create(Path folder, long number) throws IOException {
+        Path path = folder.resolve("%016x-%08x.log".formatted(number, new SecureRandom().nextInt()));
+        return new LogFile(path, FileChannel.open(path, CREATE_NEW, READ, WRITE));
+    }
+
+    /** A file from an earlier run. Nothing more is appended to it. */
+    static LogFile open(Path path) throws IOException {
+        LogFile file = new LogFile(path, FileChannel.open(path, READ, WRITE));
+        file.channel.force(false);
+        file.size = Math.toIntExact(file.channel.size());
+        file.finished = true;
+        return file;
+    }
+
+    static int recordBytes(Seal seal) {
+        return NAME_AT + seal.name().length() + seal.sealedBytes();
+    }
+
+    static int sealedAt(Stored.InLog record) {
+        return record.position() + NAME_AT + record.seal().name().length();
+    }
+
+    /** Adds a record to a group that {@link #append} will write next. */
+    Stored.InLog encode(Seal seal, ByteBuffer sealed, ByteBuffer group) {
+        int start = group.position();
+        byte[] name = seal.name().getBytes(US_ASCII);
+        group.putInt(MAGIC_AND_VERSION).put(LIVE).putInt(0).putInt(size);
+        group.put((byte) name.length).put(name).put(sealed.duplicate());
+        group.putInt(start + CHECKSUM_AT, checksum(group, start, name.length, size + start));
+        return new Stored.InLog(seal, this, size + start);
+    }
+
+    void append(ByteBuffer group) throws IOException {
+        int start = size;
+        size = start + group.remaining();
+        Disk.write(channel, start, group);
+        channel.force(false);
+    }
+
+    /**
+     * The live records. Damage costs only the records whose headers it hits. A bad record in the last group is a torn
+     * write and is left out; an earlier one was synced, so it stays known and is reported as corrupt when it is read.
+     */
+    List<Stored.InLog> scan() throws IOException {
+        ByteBuffer bytes = Disk.read(channel, 0, size);
+        List<Stored.InLog> records = new ArrayList<>();
+        int lastGroup = 0;
+        for (int position = 0; position + NAME_AT < size; ) {
+            Stored.InLog record = decode(bytes, position);
+            if (record == null) {
+                position++;
+                continue;
+            }
+            lastGroup = bytes.getInt(position + GROUP_AT);
+            if (bytes.get(position + STATE_AT) != DELETED) {
+                records.add(record);
+            }
+            position += recordBytes(record.seal());
+        }
+        int synced = lastGroup;
+        records.removeIf(record -> record.position() >= synced && !isWhole(bytes, record));
+        return records;
+    }
+
+    /** Written in place, so it works on a full disk. Not synced: a power cut may bring the object back. */
+    void markDeleted(Stored.InLog record) throws IOException {
+        Disk.write(channel, record.position() + STATE_AT, ByteBuffer.wrap(new byte[] {DELETED}));
+    }
+
+    void countLive(long bytes) {
+        liveBytes.addAndGet(bytes);
+    }
+
+    void finish() {
+        finished = true;
+    }
+
+    boolean isDead() {
+        return finished && liveBytes.get() == 0;
+    }
+
+    boolean isSparse() {
+        return finished && liveBytes.get() < size / 4;
+    }
+
+    FileChannel channel() {
+        return channel;
+    }
+
+    long number() {
+        return number;
+    }
+
+    int size() {
+        return size;
+    }
+
+    void delete() throws IOException {
+        channel.close();
+        Files.deleteIfExists(path);
+    }
+
+    private Stored.@Nullable InLog decode(ByteBuffer bytes, int position) throws IOException {
+        int nameLength = Byte.toUnsignedInt(bytes.get(position + NAME_AT - 1));
+        int sealedAt = position + NAME_AT + nameLength;
+        if (bytes.getInt(position) != MAGIC_AND_VERSION
+                || sealedAt + Seal.HEADER_BYTES > size
+                || bytes.getInt(position + CHECKSUM_AT) != checksum(bytes, position, nameLength, position)) {
+            return null;
+        }
+        String name =
+                US_ASCII.decode(bytes.slice(position + NAME_AT, nameLength)).toString();
+        Seal seal = Seal.read(name, header -> header.put(bytes.slice(sealedAt, Seal.HEADER_BYTES)));
+        return new Stored.InLog(seal, this, position);
+    }
+
+    private int checksum(ByteBuffer bytes, int start, int nameLength, int position) {
+        int covered = NAME_AT - GROUP_AT + nameLength + Seal.HEADER_BYTES;
+        return Seal.checksum(bytes.slice(start + GROUP_AT, covered)) ^ salt + position;
+    }
+
+    private boolean isWhole(ByteBuffer bytes, Stored.InLog record) {
+        int start = sealedAt(record);
+        try {
+            Seal.verified(
+                    record.seal().name(),
+                    bytes.slice(start, Math.min(record.seal().sealedBytes(), size - start)));
+            return true;
+        } catch (CorruptFileException torn) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package almanac.server.store;
+
+import almanac.engine.port.ObjectStore.Lane;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Copies objects from a peer to this node's disk, in the bulk lane. Calls block. */
+final class PeerCopies {
+    private final LocalObjects objects;
+    private final LocalReads reads;
+    private final Line line;
+    private final Set<String> copying = ConcurrentHashMap.newKeySet();
+
+    PeerCopies(LocalObjects objects, LocalReads reads, Line line) {
+        this.objects = objects;
+        this.reads = reads;
+        this.line = line;
+    }
+
+    /** Whether a peer's object is better than what this node has. One that was just deleted here is not. */
+    boolean wants(Seal offered) {
+        return improves(offered).test(objects.catalog().find(offered.name()));
+    }
+
+    /**
+     * Returns false if an object is already on its way here, so that the caller must look again. An object that the
+     * peer has lost or deleted meanwhile is passed over.
+     */
+    boolean copy(Replica peer, List<Seal> offered) throws IOException {
+        boolean settled = true;
+        List<Seal> batch = new ArrayList<>();
+        int batchBytes = 0;
+        try {
+            for (Seal seal : offered) {
+                if (!wants(seal)) {
+                    continue;
+                }
+                if (objects.isArriving(seal.name()) || !copying.add(seal.name())) {
+                    settled = false;
+                    continue;
+                }
+                batch.add(seal);
+                batchBytes += seal.sealedBytes();
+                if (batchBytes > Stored.MAX_SMALL_BYTES) {
+                    copyBatch(peer, batch);
+                    batchBytes = 0;
+                }
+            }
+            copyBatch(peer, batch);
+        } finally {
+            release(batch);
+        }
+        return settled;
+    }
+
+    private void copyBatch(Replica peer, List<Seal> batch) throws IOException {
+        List<Seal> small = new ArrayList<>();
+        for (Seal seal : batch) {
+            if (seal.length() <= Stored.MAX_SMALL_BYTES) {
+                small.add(seal);
+            } else {
+                copyLarge(peer, seal);
+            }
+        }
+        if (!small.isEmpty()) {
+            copySmall(peer, small);
+        }
+        release(batch);
+    }
+
+    private void copySmall(Replica peer, List<Seal> seals) {
+        List<Wire.Range> ranges = seals.stream()
+                .map(seal -> new Wire.Range(seal.name(), Wire.Range.SEALED, 0))
+                .toList();
+        List<Wire.Answer> answers = Wire.ANSWERS.decode(
+                line.post(peer.node(), Wire.READ, Wire.RANGES.encode(ranges), Patience.with(Lane.BULK, peer))
+                        .join());
+        List<CompletableFuture<Void>> saves = new ArrayList<>();
+        for (int i = 0; i < seals.size(); i++) {
+            if (answers.get(i).found() == Wire.Found.YES) {
+                Seal seal = seals.get(i);
+                saves.add(objects.saveSmall(seal.name(), answers.get(i).bytes(), Lane.BULK, improves(seal)));
+            }
+        }
+        saves.forEach(CompletableFuture::join);
+    }
+
+    private void copyLarge(Replica peer, Seal seal) throws IOException {
+        String name = seal.name();
+        Wire.Found found = Downloads.fetch(
+                line, peer, name, false, source -> objects.saveLarge(name, source, Lane.BULK, improves(seal)));
+        if (found == Wire.Found.UNSURE) {
+            throw new IOException(
+                    "could not copy " + name + " from " + peer.node().id());
+        }
+    }
+
+    private Predicate<@Nullable Stored> improves(Seal offered) {
+        return local -> local == null
+                ? !objects.catalog().wasRecentlyDeleted(offered.name())
+                : reads.isCorrupt(local) || offered.supersedes(local.seal());
+    }
+
+    private void release(List<Seal> batch) {
+        batch.forEach(seal -> copying.remove(seal.name()));
+        batch.clear();
+    }
+}

@@ -1,0 +1,75 @@
+package almanac.server.store;
+
+import almanac.engine.port.ObjectStore.Lane;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Follows the order in which objects arrive at one peer, and copies those that this node should hold and lacks. The
+ * first pass, from the peer's oldest object, is the reconciliation after a restart; from then on it reads only what is
+ * new, so its cost follows the traffic and not the size of the store.
+ */
+final class PeerFollower {
+    /** A pass from the start picks up what was passed over: corrupt at the peer then, or just deleted here. */
+    private static final long FULL_PASS_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+    private final Replica peer;
+    private final Line line;
+    private final PeerCopies copies;
+    private final Predicate<String> belongsHere;
+    private final long settleMillis;
+    private Wire.Cursor cursor = Wire.Cursor.START;
+    private long passStartNanos = System.nanoTime();
+    private volatile boolean reconciled;
+    private volatile List<Seal> lacking = List.of();
+
+    /** @param settleMillis how long a put gets to arrive here by itself */
+    PeerFollower(Replica peer, Line line, PeerCopies copies, Predicate<String> belongsHere, long settleMillis) {
+        this.peer = peer;
+        this.line = line;
+        this.copies = copies;
+        this.belongsHere = belongsHere;
+        this.settleMillis = settleMillis;
+    }
+
+    /** Blocks until this node has all that the peer shows, or must wait for something. */
+    void catchUp() throws IOException {
+        if (reconciled && System.nanoTime() - passStartNanos > FULL_PASS_NANOS) {
+            passStartNanos = System.nanoTime();
+            cursor = Wire.Cursor.START;
+        }
+        Wire.Arrivals page;
+        do {
+            Wire.Since since = new Wire.Since(cursor, reconciled ? settleMillis : 0);
+            page = Wire.PAGE.decode(
+                    line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
+                            .join());
+            lacking = page.seals().stream()
+                    .filter(seal -> copies.wants(seal) && belongsHere.test(seal.name()))
+                    .toList();
+            if (!copies.copy(peer, lacking)) {
+                return;
+            }
+            lacking = List.of();
+            cursor = page.reached();
+            if (cursor.arrival() == page.lastArrival()) {
+                reconciled = true;
+            }
+        } while (page.seals().size() == Wire.MAX_PAGE);
+    }
+
+    boolean isReconciled() {
+        return reconciled;
+    }
+
+    String peerId() {
+        return peer.node().id();
+    }
+
+    /** The objects of the current page that are still to be copied. */
+    long backlog() {
+        return lacking.stream().filter(copies::wants).count();
+    }
+}

@@ -1,0 +1,74 @@
+package almanac.server.store;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+import java.util.List;
+
+/** Which store nodes hold an object, by rendezvous hashing, and how many of them make a majority. */
+final class Placement {
+    private static final int MAX_REPLICAS = 3;
+    private static final Hasher64 HASH = Hashing.komihash5_0();
+
+    private final List<Replica> nodes;
+    private final long[] seeds;
+
+    Placement(ClusterConfig cluster) {
+        nodes = cluster.with(Role.STORE).stream().map(Replica::new).toList();
+        if (nodes.isEmpty()
+                || nodes.stream()
+                        .anyMatch(each ->
+                                each.node().storePort() == null || each.node().bulkPort() == null)) {
+            throw new IllegalArgumentException("cluster.json needs store nodes, each with store_port and bulk_port");
+        }
+        seeds = nodes.stream()
+                .mapToLong(each -> HASH.hashCharsToLong(each.node().id()))
+                .toArray();
+    }
+
+    List<Replica> nodes() {
+        return nodes;
+    }
+
+    /** Every node, in the object's order of preference. The first {@link #replicas} are to hold it. */
+    List<Replica> ranked(String name) {
+        long hash = HASH.hashCharsToLong(name);
+        long[] scores = new long[seeds.length];
+        Replica[] ranked = new Replica[seeds.length];
+        for (int node = 0; node < seeds.length; node++) {
+            long score = HASH.hashLongLongToLong(hash, seeds[node]);
+            int place = node;
+            for (; place > 0 && scores[place - 1] < score; place--) {
+                scores[place] = scores[place - 1];
+                ranked[place] = ranked[place - 1];
+            }
+            scores[place] = score;
+            ranked[place] = nodes.get(node);
+        }
+        return Arrays.asList(ranked);
+    }
+
+    List<Replica> holders(String name) {
+        return ranked(name).subList(0, replicas());
+    }
+
+    int replicas() {
+        return Math.min(MAX_REPLICAS, nodes.size());
+    }
+
+    int majority() {
+        return replicas() / 2 + 1;
+    }
+
+    /** So many of an object's holders lack it only if no majority saved it. */
+    int provesMissing() {
+        return replicas() - majority() + 1;
+    }
+
+    /** Any so many nodes include a member of every majority. */
+    int coversAll() {
+        return nodes.size() - majority() + 1;
+    }
+}

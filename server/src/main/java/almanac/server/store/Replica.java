@@ -1,0 +1,79 @@
+package almanac.server.store;
+
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.config.NodeConfig;
+import io.vertx.core.buffer.Buffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a client has lately seen of one store node. It steers requests, and never decides an outcome. */
+final class Replica {
+    private static final long PROBE_MILLIS = 250;
+    private static final long SUSPECT_AFTER_MILLIS = 400;
+    private static final long PROBE_TIMEOUT_MILLIS = 3000;
+
+    private final NodeConfig node;
+    private final AtomicLong[] trailingBytes = {new AtomicLong(), new AtomicLong()};
+    private boolean probing;
+    private volatile boolean answering = true;
+    private volatile long askedAtNanos;
+    private volatile boolean refusing;
+    private volatile boolean roomForUploads = true;
+
+    Replica(NodeConfig node) {
+        this.node = node;
+    }
+
+    static void watch(List<Replica> replicas, Line promptLine) {
+        Runnable probeAll = () -> replicas.forEach(replica -> replica.probe(promptLine));
+        promptLine.execute(probeAll);
+        promptLine.every(PROBE_MILLIS, probeAll);
+    }
+
+    private void probe(Line line) {
+        if (probing) {
+            return;
+        }
+        probing = true;
+        if (answering) {
+            askedAtNanos = System.nanoTime();
+            answering = false;
+        }
+        line.post(node, Wire.STATE, Buffer.buffer(), millis -> millis > PROBE_TIMEOUT_MILLIS)
+                .thenApply(Wire.FLAG::decode)
+                .whenComplete((room, failure) -> {
+                    probing = false;
+                    refusing = failure != null;
+                    if (failure == null) {
+                        answering = true;
+                        roomForUploads = room;
+                    }
+                });
+    }
+
+    NodeConfig node() {
+        return node;
+    }
+
+    /** For how long probes have gone unanswered. */
+    long silentMillis() {
+        return answering ? 0 : (System.nanoTime() - askedAtNanos) / 1_000_000;
+    }
+
+    boolean isSuspect() {
+        return refusing || silentMillis() > SUSPECT_AFTER_MILLIS;
+    }
+
+    boolean isResponsive() {
+        return !isSuspect();
+    }
+
+    boolean hasRoomForUploads() {
+        return roomForUploads;
+    }
+
+    /** The bytes of puts that have been answered, and are held only because this node is still to take them. */
+    AtomicLong trailingBytes(Lane lane) {
+        return trailingBytes[lane.ordinal()];
+    }
+}

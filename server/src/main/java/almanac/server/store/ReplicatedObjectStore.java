@@ -1,0 +1,163 @@
+package almanac.server.store;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.ObjectStore;
+import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Vertx;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The store nodes of a cluster, as one {@link ObjectStore}. No call blocks. Futures complete on the store's own
+ * threads, so what depends on them must not block either. A bad name or range is an {@link IllegalArgumentException}.
+ */
+public final class ReplicatedObjectStore implements ObjectStore, AutoCloseable {
+    private final Placement placement;
+    private final Vertx promptLoops;
+    private final Vertx bulkLoops;
+    private final Line promptPuts;
+    private final Line promptGets;
+    private final Line bulkCalls;
+    private final List<Line> transfers;
+    private final AtomicInteger turn = new AtomicInteger();
+    private final RangeReads promptReads;
+    private final RangeReads bulkReads;
+    private final Broadcasts broadcasts;
+    private final ExecutorService sealers = Threads.pool("store-seal", 4);
+    private final ExecutorService streams = Threads.pool("store-stream", 16);
+
+    public ReplicatedObjectStore(ClusterConfig cluster, PeerNetwork network) {
+        int transferLoops = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+        placement = new Placement(cluster);
+        promptLoops = PeerNetwork.eventLoops(2);
+        bulkLoops = PeerNetwork.eventLoops(transferLoops + 1);
+        promptPuts = new Line(promptLoops, Lane.PROMPT, network);
+        promptGets = new Line(promptLoops, Lane.PROMPT, network);
+        bulkCalls = new Line(bulkLoops, Lane.BULK, network);
+        transfers = Stream.generate(() -> new Line(bulkLoops, Lane.BULK, network))
+                .limit(transferLoops)
+                .toList();
+        promptReads = new RangeReads(promptGets, Lane.PROMPT, placement);
+        bulkReads = new RangeReads(bulkCalls, Lane.BULK, placement);
+        broadcasts = new Broadcasts(bulkCalls, placement);
+        Replica.watch(placement.nodes(), promptGets);
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+        ObjectRules.checkRange(name, 0, content.length);
+        Line line = lane == Lane.PROMPT ? promptPuts : nextTransferLine();
+        // Checksums of a small object take microseconds, less than a change of thread.
+        boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
+        return run(
+                here ? Runnable::run : sealers,
+                result -> new MajorityPut(line, lane, placement, name, content, result).start());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
+        ObjectRules.checkRange(name, offset, length);
+        RangeReads reads = lane == Lane.PROMPT ? promptReads : bulkReads;
+        if (length <= Wire.MAX_READ_BYTES) {
+            return reads.get(new Wire.Range(name, (int) offset, length));
+        }
+        byte[] whole = new byte[length];
+        List<CompletableFuture<Void>> pieces = new ArrayList<>();
+        for (int next = 0; next < length; next += Wire.MAX_READ_BYTES) {
+            int start = next;
+            pieces.add(
+                    reads.get(new Wire.Range(name, (int) offset + start, Math.min(Wire.MAX_READ_BYTES, length - start)))
+                            .thenAccept(piece -> System.arraycopy(piece, 0, whole, start, piece.length)));
+        }
+        return CompletableFuture.allOf(pieces.toArray(CompletableFuture[]::new)).thenApply(done -> whole);
+    }
+
+    @Override
+    public CompletableFuture<Void> stream(String name, long length, Sink sink) {
+        ObjectRules.checkRange(name, 0, length);
+        return run(streams, result -> {
+            streamFromAny(name, length, sink);
+            result.complete(null);
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
+        ObjectRules.checkListing(prefix, limit);
+        return broadcasts.list(prefix, after, limit);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(List<String> names) {
+        names.forEach(ObjectRules::checkName);
+        return broadcasts.delete(List.copyOf(names));
+    }
+
+    /** True while every object still has a majority of holders with room. */
+    @Override
+    public boolean hasRoomForUploads() {
+        long full = placement.nodes().stream()
+                .filter(node -> !node.hasRoomForUploads())
+                .count();
+        return full < placement.provesMissing();
+    }
+
+    @Override
+    public void close() {
+        promptReads.close();
+        bulkReads.close();
+        List.of(promptPuts, promptGets, bulkCalls).forEach(Line::close);
+        transfers.forEach(Line::close);
+        sealers.shutdown();
+        streams.shutdown();
+        promptLoops.close().await();
+        bulkLoops.close().await();
+    }
+
+    private void streamFromAny(String name, long length, Sink sink) {
+        Search search = new Search(placement, name);
+        for (Replica next = search.next(Replica::isResponsive);
+                next != null;
+                next = search.next(Replica::isResponsive)) {
+            boolean dispensable = search.hasUnasked(Replica::isResponsive) || search.isProvenMissing();
+            Wire.Found found = Downloads.fetch(nextTransferLine(), next, name, dispensable, source -> {
+                SealedReader reader = new SealedReader(name, source);
+                if (reader.seal().length() != length) {
+                    throw ObjectRules.outside(name, 0, length);
+                }
+                reader.readContent(sink::accept);
+            });
+            if (found == Wire.Found.YES) {
+                return;
+            }
+            search.record(next, found);
+        }
+        throw search.verdict();
+    }
+
+    private Line nextTransferLine() {
+        return transfers.get(Math.floorMod(turn.getAndIncrement(), transfers.size()));
+    }
+
+    private static CompletableFuture<Void> run(Executor executor, Consumer<CompletableFuture<Void>> work) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        try {
+            CompletableFuture.runAsync(() -> work.accept(result), executor).whenComplete((done, failure) -> {
+                if (failure != null) {
+                    result.completeExceptionally(failure);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(ErrorCode.UNAVAILABLE.because("too many transfers wait; try again"));
+        }
+        return result;
+    }
+}

@@ -1,0 +1,75 @@
+package almanac.server.store;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.MissingObjectException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The search for one object: whom to ask next, and what the answers add up to. It goes on past the object's holders,
+ * since after a change of members the object may still lie elsewhere. One thread uses it.
+ */
+final class Search {
+    private final Placement placement;
+    private final String name;
+    private final List<Replica> ranked;
+    private final BitSet asked = new BitSet();
+    private int lacking;
+    private boolean corrupt;
+
+    Search(Placement placement, String name) {
+        this.placement = placement;
+        this.name = name;
+        this.ranked = placement.ranked(name);
+    }
+
+    /** The best node not yet asked, preferring responsive ones. The others are asked only if the verdict needs them. */
+    @Nullable
+    Replica next(Predicate<Replica> responsive) {
+        int choice = firstUnasked(responsive);
+        if (choice < 0 && !isProvenMissing()) {
+            choice = firstUnasked(any -> true);
+        }
+        if (choice < 0) {
+            return null;
+        }
+        asked.set(choice);
+        return ranked.get(choice);
+    }
+
+    boolean hasUnasked(Predicate<Replica> responsive) {
+        return firstUnasked(responsive) >= 0;
+    }
+
+    void record(Replica replica, Wire.Found found) {
+        corrupt |= found == Wire.Found.CORRUPT;
+        if (found == Wire.Found.NO && ranked.indexOf(replica) < placement.replicas()) {
+            lacking++;
+        }
+    }
+
+    boolean isProvenMissing() {
+        return !corrupt && lacking >= placement.provesMissing();
+    }
+
+    RuntimeException verdict() {
+        if (isProvenMissing()) {
+            return new MissingObjectException(name);
+        }
+        return ErrorCode.UNAVAILABLE.because(
+                corrupt
+                        ? "no store node that answers has a sound copy of " + name + "; start the others"
+                        : "too few store nodes are ready to find " + name + "; try again");
+    }
+
+    private int firstUnasked(Predicate<Replica> acceptable) {
+        for (int i = asked.nextClearBit(0); i < ranked.size(); i = asked.nextClearBit(i + 1)) {
+            if (acceptable.test(ranked.get(i))) {
+                return i;
+            }
+        }
+        return -1;
+    }
+}

@@ -1,0 +1,220 @@
+package almanac.server.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The store role of one node: its folder, its two lanes, and the threads that repair and scrub. */
+public final class StoreService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreService.class);
+    private static final long RECONCILE_RETRY_MILLIS = 100;
+    private static final long MEASURE_MILLIS = 200;
+    private static final int TIDY_EVERY_REPAIRS = 30;
+
+    private interface Chore {
+        void run() throws IOException;
+    }
+
+    private final StoreSettings settings;
+    private final LocalObjects objects;
+    private final LocalReads reads;
+    private final LaneServer prompt;
+    private final LaneServer bulk;
+    private final Vertx repairLoops;
+    private final Line probes;
+    private final Line repairs;
+    private final List<PeerFollower> followers;
+    private final Upkeep upkeep;
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private volatile boolean recovered;
+    private volatile @Nullable String recoveryError;
+
+    private StoreService(ClusterConfig cluster, NodeConfig node, PeerNetwork network) throws IOException {
+        Placement placement = new Placement(cluster);
+        Replica self = placement.nodes().stream()
+                .filter(each -> each.node().id().equals(node.id()))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(node.id() + " is not a store node in cluster.json"));
+        List<Replica> peers =
+                placement.nodes().stream().filter(each -> !each.equals(self)).toList();
+        settings = StoreSettings.of(cluster);
+        objects = new LocalObjects(cluster.folderOf(node).resolve("store"), settings);
+        reads = new LocalReads(objects.catalog());
+        LaneServer.Node served = new LaneServer.Node(objects, reads, () -> recovered, this::isReady);
+        prompt = new LaneServer(Lane.PROMPT, served, network);
+        bulk = new LaneServer(Lane.BULK, served, network);
+        repairLoops = PeerNetwork.eventLoops(1);
+        probes = new Line(repairLoops, Lane.PROMPT, network);
+        repairs = new Line(repairLoops, Lane.BULK, network);
+        Replica.watch(peers, probes);
+        PeerCopies copies = new PeerCopies(objects, reads, repairs);
+        followers = peers.stream()
+                .map(peer -> new PeerFollower(
+                        peer,
+                        repairs,
+                        copies,
+                        name -> placement.holders(name).contains(self),
+                        2 * settings.repairMillis()))
+                .toList();
+        upkeep = new Upkeep(objects, reads, copies, placement, self, repairs);
+    }
+
+    /** Takes the folder and the ports, and returns. Reading the folder and reconciling go on in the background. */
+    public static StoreService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network) {
+        StoreService service;
+        try {
+            service = new StoreService(cluster, node, network);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        boolean listening = false;
+        try {
+            service.prompt.listen(node.host(), requireNonNull(node.storePort()));
+            service.bulk.listen(node.host(), requireNonNull(node.bulkPort()));
+            listening = true;
+        } finally {
+            if (!listening) {
+                service.close();
+            }
+        }
+        service.spawn("store-recover", service::recoverAndStartChores);
+        return service;
+    }
+
+    /**
+     * True once this node has copied what it lacked from every peer. It can't tell whether its own disk is old, and any
+     * one peer may have the only other copy of an object, so no peer can be left out.
+     */
+    public boolean isReady() {
+        return recovered && followers.stream().allMatch(PeerFollower::isReconciled);
+    }
+
+    public Map<String, Object> status() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("ready", isReady());
+        status.put("free_bytes", objects.space().freeBytes());
+        status.put("objects", (long) objects.catalog().objects());
+        status.put("files", objects.files());
+        status.put("bytes", objects.bytes());
+        long lacking = followers.stream().mapToLong(PeerFollower::backlog).max().orElse(0);
+        status.put("repair_backlog", lacking + reads.corrupt().size());
+        status.put("corrupt_objects_found", reads.corruptFound());
+        status.put(
+                "waiting_for",
+                followers.stream()
+                        .filter(each -> !each.isReconciled())
+                        .map(PeerFollower::peerId)
+                        .toList());
+        String error = recoveryError;
+        if (error != null) {
+            status.put("error", error);
+        }
+        return status;
+    }
+
+    @Override
+    public void close() {
+        closing.countDown();
+        probes.close();
+        repairs.close();
+        prompt.close();
+        bulk.close();
+        // By index: the first thread starts the others.
+        for (int i = 0; i < threads.size(); i++) {
+            Threads.join(threads.get(i));
+        }
+        repairLoops.close().await();
+        try {
+            objects.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Catalog catalog() {
+        return objects.catalog();
+    }
+
+    private void recoverAndStartChores() {
+        try {
+            objects.recover();
+        } catch (IOException | RuntimeException e) {
+            recoveryError = "could not read the store's folder; mend or empty it, and restart: " + e;
+            LOG.error(recoveryError);
+            return;
+        }
+        recovered = true;
+        long repairMillis = settings.repairMillis();
+        for (PeerFollower follower : followers) {
+            LongSupplier pause = () -> follower.isReconciled() ? repairMillis : RECONCILE_RETRY_MILLIS;
+            repeat("store-follow-" + follower.peerId(), pause, follower::catchUp);
+        }
+        repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
+        repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);
+        repeat("store-compact", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::compactLogs);
+        repeat("store-strays", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::dropStrays);
+        repeat(
+                "store-scrub",
+                settings::scrubPauseMillis,
+                () -> upkeep.scrub(bytes -> pause(bytes * 1_000_000_000L / settings.scrubBytesPerSecond())));
+    }
+
+    /** A failure is logged when it starts, not each time. A peer that is away is no news. */
+    private void repeat(String name, LongSupplier pauseMillis, Chore chore) {
+        spawn(name, () -> {
+            boolean failing = false;
+            for (long nanos = 0; !isClosingWithin(nanos); nanos = pauseMillis.getAsLong() * 1_000_000) {
+                try {
+                    chore.run();
+                    failing = false;
+                } catch (IOException | RuntimeException e) {
+                    Throwable cause = AlmanacException.unwrap(e);
+                    if (!failing && !(cause instanceof AlmanacException) && !isClosingWithin(0)) {
+                        LOG.warn("{} failed, and will try again: {}", name, cause.toString());
+                    }
+                    failing = true;
+                }
+            }
+        });
+    }
+
+    private void pause(long nanos) {
+        if (isClosingWithin(nanos)) {
+            throw new CancellationException();
+        }
+    }
+
+    private boolean isClosingWithin(long nanos) {
+        try {
+            return closing.await(nanos, NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return true;
+        }
+    }
+
+    private void spawn(String name, Runnable work) {
+        Thread thread = Thread.ofPlatform().name(name).daemon().unstarted(work);
+        threads.add(thread);
+        thread.start();
+    }
+}

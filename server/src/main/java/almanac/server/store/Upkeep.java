@@ -1,0 +1,124 @@
+package almanac.server.store;
+
+import almanac.engine.port.ObjectStore.Lane;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+
+/** A store node's slow chores. Each blocks, and is run again and again by one thread. */
+final class Upkeep {
+    private static final int MAX_MOVES_IN_FLIGHT = 64;
+
+    private final LocalObjects objects;
+    private final LocalReads reads;
+    private final PeerCopies copies;
+    private final Placement placement;
+    private final Replica self;
+    private final Line line;
+    private Set<LogFile> sparseBefore = Set.of();
+
+    Upkeep(LocalObjects objects, LocalReads reads, PeerCopies copies, Placement placement, Replica self, Line line) {
+        this.objects = objects;
+        this.reads = reads;
+        this.copies = copies;
+        this.placement = placement;
+        this.self = self;
+        this.line = line;
+    }
+
+    /** Reads every object, so that rot is found while the other copies are still sound. */
+    void scrub(IntConsumer pace) {
+        for (List<Seal> page = pageAfter("");
+                !page.isEmpty();
+                page = pageAfter(page.getLast().name())) {
+            page.forEach(seal -> reads.verify(seal.name(), pace));
+        }
+    }
+
+    void replaceCorrupt() throws IOException {
+        for (Stored stored : reads.corrupt()) {
+            String name = stored.seal().name();
+            for (Replica peer : placement.ranked(name)) {
+                if (!peer.equals(self) && !peer.isSuspect() && reads.isCorrupt(stored) && isCurrent(stored)) {
+                    copies.copy(peer, sealAt(peer, name));
+                }
+            }
+        }
+    }
+
+    /**
+     * Rewrites the few survivors of mostly dead logs, so that the files can go. Packs die in order, so a file gets one
+     * round in which to empty by itself.
+     */
+    void compactLogs() throws IOException {
+        Set<LogFile> sparse = Set.copyOf(objects.sparseLogs());
+        Set<LogFile> before = sparseBefore;
+        sparseBefore = sparse;
+        for (LogFile file : sparse) {
+            if (before.contains(file) && !file.isDead()) {
+                moveSurvivors(file);
+            }
+        }
+    }
+
+    /** After a change of members, drops the objects that belong elsewhere once all of their holders have them. */
+    void dropStrays() throws IOException {
+        if (placement.nodes().size() == placement.replicas()) {
+            return;
+        }
+        for (List<Seal> page = pageAfter("");
+                !page.isEmpty();
+                page = pageAfter(page.getLast().name())) {
+            for (Seal seal : page) {
+                List<Replica> holders = placement.holders(seal.name());
+                if (!holders.contains(self) && holders.stream().allMatch(holder -> hasSound(holder, seal))) {
+                    objects.delete(List.of(seal.name()));
+                }
+            }
+        }
+    }
+
+    private void moveSurvivors(LogFile file) throws IOException {
+        List<CompletableFuture<Void>> moves = new ArrayList<>();
+        for (Stored.InLog record : file.scan()) {
+            String name = record.seal().name();
+            if (isCurrent(record)) {
+                Wire.Answer answer = reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
+                if (answer.found() == Wire.Found.YES) {
+                    moves.add(objects.saveSmall(name, answer.bytes(), Lane.BULK, record::equals));
+                }
+            }
+            if (moves.size() == MAX_MOVES_IN_FLIGHT) {
+                moves.removeFirst().join();
+            }
+        }
+        moves.forEach(CompletableFuture::join);
+    }
+
+    private boolean hasSound(Replica holder, Seal seal) {
+        return !holder.isSuspect() && sealAt(holder, seal.name()).stream().anyMatch(theirs -> !seal.supersedes(theirs));
+    }
+
+    /** The peer's seal for a name, if it has one. */
+    private List<Seal> sealAt(Replica peer, String name) {
+        Wire.Query query = new Wire.Query(name, "", 1);
+        return Wire.LISTING
+                .decode(line.post(peer.node(), Wire.LIST, Wire.QUERY.encode(query), Patience.with(Lane.BULK, peer))
+                        .join())
+                .seals()
+                .stream()
+                .filter(seal -> seal.name().equals(name))
+                .toList();
+    }
+
+    private boolean isCurrent(Stored stored) {
+        return stored.equals(objects.catalog().find(stored.seal().name()));
+    }
+
+    private List<Seal> pageAfter(String name) {
+        return objects.catalog().list("", name, Wire.MAX_PAGE);
+    }
+}

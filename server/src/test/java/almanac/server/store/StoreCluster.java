@@ -1,0 +1,131 @@
+package almanac.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Store nodes in this process, on real folders and loopback ports, with one client. */
+final class StoreCluster implements AutoCloseable {
+    static final PeerNetwork NETWORK = new PeerNetwork("test-secret");
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger((int) (ProcessHandle.current().pid() * 97 % 1000));
+
+    private final Path folder;
+    private final List<NodeConfig> nodes = new ArrayList<>();
+    private final Map<String, String> settings = new HashMap<>(Map.of("store_repair_millis", "20"));
+    private final Map<Integer, StoreService> running = new HashMap<>();
+    private ClusterConfig config;
+    private ReplicatedObjectStore client;
+
+    StoreCluster(Path folder, int count, Map<String, String> settings) {
+        this.folder = folder;
+        this.settings.putAll(settings);
+        resize(count);
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - deadline).as("waiting until " + what).isNegative();
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    static int freePort() {
+        while (true) {
+            int port = 22_000 + NEXT_PORT.getAndIncrement() % 1000;
+            try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return probe.getLocalPort();
+            } catch (IOException taken) {
+                // Try the next.
+            }
+        }
+    }
+
+    /** Changes cluster.json to the first so many nodes. Running nodes keep the old one. */
+    void resize(int count) {
+        while (nodes.size() < count) {
+            String id = "store-" + nodes.size();
+            URI url = URI.create("http://127.0.0.1:1");
+            nodes.add(new NodeConfig(id, List.of(Role.STORE), url, id, null, freePort(), freePort(), null, null));
+        }
+        config = new ClusterConfig(folder, List.copyOf(nodes.subList(0, count)), settings);
+        if (client != null) {
+            client.close();
+        }
+        client = new ReplicatedObjectStore(config, NETWORK);
+    }
+
+    StoreCluster startAll() {
+        for (int node = 0; node < config.nodes().size(); node++) {
+            if (!running.containsKey(node)) {
+                start(node);
+            }
+        }
+        await("all nodes are ready", () -> running.values().stream().allMatch(StoreService::isReady));
+        return this;
+    }
+
+    void start(int node) {
+        running.put(node, StoreService.start(config, nodes.get(node), NETWORK));
+    }
+
+    void stop(int node) {
+        running.remove(node).close();
+    }
+
+    void stopAll() {
+        List.copyOf(running.keySet()).forEach(this::stop);
+    }
+
+    StoreService node(int node) {
+        return running.get(node);
+    }
+
+    long status(int node, String field) {
+        return (Long) node(node).status().get(field);
+    }
+
+    void awaitObjects(int node, long count) {
+        await("node " + node + " has " + count + " objects", () -> status(node, "objects") == count);
+    }
+
+    Path folderOf(int node) {
+        return config.folderOf(nodes.get(node)).resolve("store");
+    }
+
+    ClusterConfig config() {
+        return config;
+    }
+
+    ReplicatedObjectStore client() {
+        return client;
+    }
+
+    /** What one node lists, whatever the others have. */
+    List<Seal> sealsAt(int node, String prefix) {
+        return running.get(node).catalog().list(prefix, "", Integer.MAX_VALUE);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        stopAll();
+    }
+}
