@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import javax.net.ServerSocketFactory;
 
 /** A serving node's RESP port. Every table has the columns key and node, and every key but "absent" has a row. */
 final class FakeCopy implements AutoCloseable {
@@ -23,15 +24,19 @@ final class FakeCopy implements AutoCloseable {
     volatile boolean stale;
     volatile String error = "";
 
-    private final ServerSocket server =
-            Ports.bindFree(address -> new ServerSocket(address.getPort(), 50, address.getAddress()));
+    private final ServerSocket server;
     private final List<Socket> connections = new CopyOnWriteArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private volatile CompletableFuture<Void> awake = CompletableFuture.completedFuture(null);
     private volatile boolean dead;
 
     FakeCopy(String id) {
+        this(id, ServerSocketFactory.getDefault());
+    }
+
+    FakeCopy(String id, ServerSocketFactory sockets) {
         this.id = id;
+        server = Ports.bindFree(address -> sockets.createServerSocket(address.getPort(), 50, address.getAddress()));
         threads.submit(this::accept);
     }
 
