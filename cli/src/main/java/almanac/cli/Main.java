@@ -1,14 +1,163 @@
 package almanac.cli;
 
+import almanac.cli.bench.BenchCommand;
+import almanac.cli.demo.DemoCommand;
+import almanac.cli.operate.AccessCommands;
+import almanac.cli.operate.ClusterCommands;
+import almanac.cli.operate.LocalCommands;
+import almanac.cli.operate.NodeCommand;
+import almanac.cli.operate.StatusCommands;
+import almanac.cli.table.EditCommands;
+import almanac.cli.table.ExportCommand;
+import almanac.cli.table.GetCommand;
+import almanac.cli.table.HistoryCommands;
+import almanac.cli.table.TableCommands;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Text;
+import almanac.cli.upload.UploadCommand;
+import almanac.cli.upload.UploadsCommands;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The {@code almanac} command. */
-@Command(name = "almanac", mixinStandardHelpOptions = true)
-public final class Main {
-    private Main() {}
+/** The {@code almanac} command: the list of its subcommands, and how any of them reports a failure. */
+@Command(
+        name = "almanac",
+        description = "Reference tables that take huge uploads and instant edits, and serve fast lookups.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            DemoCommand.class,
+            LocalCommands.Up.class,
+            LocalCommands.Down.class,
+            UploadCommand.class,
+            GetCommand.class,
+            EditCommands.Put.class,
+            EditCommands.Patch.class,
+            EditCommands.Delete.class,
+            TableCommands.ListTables.class,
+            TableCommands.class,
+            StatusCommands.Status.class,
+            HistoryCommands.History.class,
+            HistoryCommands.Changes.class,
+            ExportCommand.class,
+            HistoryCommands.Restore.class,
+            HistoryCommands.Undo.class,
+            UploadsCommands.class,
+            AccessCommands.Tenants.class,
+            AccessCommands.Tokens.class,
+            StatusCommands.Inspect.class,
+            ClusterCommands.class,
+            NodeCommand.class,
+            BenchCommand.class,
+            CommandLine.HelpCommand.class
+        },
+        footer = {
+            "  almanac up",
+            "  almanac tenant create acme",
+            "  almanac upload acme/prices prices.csv",
+            "  almanac patch acme/prices sku-1 price=9.50",
+            "  almanac get acme/prices sku-1"
+        })
+public final class Main implements Runnable {
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Show the version.")
+    boolean version;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new Main()).execute(arguments));
+        boolean json = List.of(arguments).contains(Output.JSON_OPTION);
+        CommandLine commands = new CommandLine(new Main())
+                // A key or a value may start with @.
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((thrown, _) -> report(usageFailure(thrown), json))
+                .setExecutionExceptionHandler(
+                        (thrown, _, _) -> report(Failure.explain(thrown).orElseThrow(() -> thrown), json));
+        addHelp(commands);
+        commands.getCommandSpec()
+                .version("almanac "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(unpackaged)"))
+                .usageMessage()
+                .exitCodeListHeading("%nExit codes:%n")
+                .exitCodeList(exitCodes());
+        System.exit(commands.execute(arguments));
+    }
+
+    @Override
+    public void run() {
+        spec.commandLine().usage(System.out);
+    }
+
+    @Command(
+            name = "completion",
+            description = "Print a completion script for bash or zsh.",
+            footer = "  source <(almanac completion)")
+    void completion() {
+        System.out.print(AutoComplete.bash(spec.name(), spec.commandLine()));
+    }
+
+    private static void addHelp(CommandLine command) {
+        CommandSpec spec = command.getCommandSpec();
+        if (spec.findOption("--help") == null) {
+            spec.addOption(OptionSpec.builder("-h", "--help")
+                    .usageHelp(true)
+                    .description("Show this help.")
+                    .build());
+        }
+        spec.usageMessage().width(110).longOptionsMaxWidth(32).abbreviateSynopsis(true);
+        if (spec.usageMessage().footer().length > 0) {
+            spec.usageMessage().footerHeading("%nExamples:%n");
+        }
+        command.getSubcommands().values().forEach(Main::addHelp);
+    }
+
+    private static Map<String, String> exitCodes() {
+        Map<String, String> codes = new LinkedHashMap<>();
+        for (Exit exit : Exit.values()) {
+            codes.put(String.valueOf(exit.code()), exit.meaning());
+        }
+        return codes;
+    }
+
+    private static Failure usageFailure(ParameterException thrown) {
+        String message = String.valueOf(thrown.getMessage());
+        if (thrown instanceof UnmatchedArgumentException unmatched
+                && !unmatched.getSuggestions().isEmpty()) {
+            message += "\nDid you mean "
+                    + unmatched.getSuggestions().stream().limit(3).collect(Collectors.joining(" or ")) + "?";
+        }
+        return new Failure(
+                Exit.USAGE,
+                message + "\nSee: " + thrown.getCommandLine().getCommandSpec().qualifiedName() + " --help");
+    }
+
+    private static int report(Failure failure, boolean json) {
+        if (json) {
+            System.out.println(failure.json());
+        } else {
+            String[] lines = String.valueOf(failure.getMessage()).split("\n");
+            System.err.println(
+                    "almanac: " + Arrays.stream(lines).map(Text::inert).collect(Collectors.joining("\n")));
+        }
+        return failure.exit().code();
     }
 }

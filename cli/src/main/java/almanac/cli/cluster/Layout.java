@@ -41,7 +41,7 @@ public record Layout(
         return new Layout(firstPort, serving, stores, committers, builders, settings, servingParent);
     }
 
-    List<NodeConfig> nodes() {
+    public List<NodeConfig> nodes() {
         Ports ports = new Ports(Ports.LOOPBACK, firstPort);
         List<NodeConfig> nodes = new ArrayList<>();
         for (Role role : List.of(Role.SERVE, Role.POINTER, Role.STORE, Role.COMMIT, Role.BUILD)) {

@@ -1,7 +1,9 @@
 package almanac.cli.cluster;
 
+import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -34,6 +36,8 @@ public final class LocalCluster {
     /** Processes started here, which are known even before they have claimed their folders. */
     private final Map<String, Process> started = new ConcurrentHashMap<>();
 
+    private boolean retired;
+
     private LocalCluster(ClusterConfig config) {
         this.config = config;
     }
@@ -44,18 +48,9 @@ public final class LocalCluster {
 
     /** Makes a new cluster's files, and starts nothing. */
     public static LocalCluster create(Path dir, Layout layout) throws IOException {
-        if (exists(dir)) {
-            throw new ClusterException(dir + " already holds a cluster; choose another folder");
-        }
-        ClusterConfig config = new ClusterConfig(dir.toAbsolutePath().normalize(), layout.nodes(), layout.settings());
-        for (NodeConfig node : config.nodes()) {
-            Ports.requireFree(node);
-            if (Files.exists(config.folderOf(node))) {
-                throw new ClusterException(config.folderOf(node) + " is left from another cluster. Bring back its "
-                        + ClusterConfig.FILE + ", remove it, or choose another folder");
-            }
-        }
-        config.write();
+        layout.nodes().forEach(Ports::requireFree);
+        ClusterConfig config = ClusterFiles.create(dir, layout.nodes(), layout.settings());
+        config.with(Role.POINTER).forEach(node -> PointerService.format(config, node));
         return new LocalCluster(config);
     }
 
@@ -63,8 +58,7 @@ public final class LocalCluster {
         if (!exists(dir)) {
             throw new ClusterException("there is no cluster in " + dir + "; name its folder with --dir");
         }
-        return new LocalCluster(
-                ClusterConfig.read(dir.toAbsolutePath().normalize().resolve(ClusterConfig.FILE)));
+        return new LocalCluster(ClusterFiles.read(dir.resolve(ClusterConfig.FILE)));
     }
 
     public ClusterConfig config() {
@@ -109,6 +103,24 @@ public final class LocalCluster {
         return running;
     }
 
+    /** Kills every node, and lets no thread start another through this object. For a shutdown hook. */
+    public void retire() throws IOException, InterruptedException {
+        synchronized (this) {
+            retired = true;
+        }
+        killAll();
+    }
+
+    /** Ends all nodes at once with SIGKILL, and waits until they are gone. */
+    public void killAll() throws IOException, InterruptedException {
+        for (NodeConfig node : config.nodes()) {
+            process(node).ifPresent(ProcessHandle::destroyForcibly);
+        }
+        for (NodeConfig node : config.nodes()) {
+            kill(node.id());
+        }
+    }
+
     /** Starts one node unless it is running, and waits until it is ready. If it needs others too, use {@link #up}. */
     public void start(String id) throws IOException, InterruptedException {
         NodeConfig node = config.node(id);
@@ -127,6 +139,16 @@ public final class LocalCluster {
         }
     }
 
+    /** Whether it is known that no node is running. Nodes on other machines may be. */
+    public boolean isDown() throws IOException {
+        for (NodeConfig node : config.nodes()) {
+            if (!node.host().equals(Ports.LOOPBACK) || process(node).isPresent()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The node's process, if it is running. */
     public Optional<ProcessHandle> process(String id) throws IOException {
         return process(config.node(id));
@@ -140,7 +162,10 @@ public final class LocalCluster {
         return NodeFolder.of(config, node).owner().stream().boxed().findFirst().flatMap(ProcessHandle::of);
     }
 
-    private void launch(NodeConfig node) throws IOException {
+    private synchronized void launch(NodeConfig node) throws IOException {
+        if (retired) {
+            throw new ClusterException("the cluster is being stopped");
+        }
         // In a session of its own, the node gets no signal from the terminal.
         List<String> command = new ArrayList<>(List.of("setsid"));
         command.addAll(NodeLaunch.onThisMachine().command(config, node));
@@ -186,7 +211,7 @@ public final class LocalCluster {
     private void requireRunning(NodeConfig node) throws IOException {
         if (process(node).isEmpty()) {
             Process child = started.get(node.id());
-            throw new ClusterException("%s stopped%s while the cluster was starting. %s"
+            throw new ClusterException("%s stopped%s while starting. The other nodes are left running. %s"
                     .formatted(
                             node.id(),
                             child == null ? "" : " with exit code " + child.exitValue(),

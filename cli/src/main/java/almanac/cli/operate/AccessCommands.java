@@ -1,0 +1,108 @@
+package almanac.cli.operate;
+
+import almanac.cli.terminal.ClientCommand;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.client.Almanac;
+import almanac.client.Token;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Tenants and their tokens. */
+public final class AccessCommands {
+    private AccessCommands() {}
+
+    @Command(
+            name = "tenant",
+            description = "Make a tenant.",
+            subcommands = CreateTenant.class,
+            footer = "  almanac tenant create acme")
+    public static final class Tenants {}
+
+    @Command(
+            name = "token",
+            description = "Make or revoke an access token.",
+            subcommands = {CreateToken.class, RevokeToken.class},
+            footer = {"  almanac token create acme --access write", "  almanac token revoke ID acme"})
+    public static final class Tokens {}
+
+    @Command(name = "create", description = "Make a tenant, unless it exists.", footer = "  almanac tenant create acme")
+    static final class CreateTenant extends ClientCommand {
+        @Parameters(paramLabel = "TENANT", description = "The tenant's name.")
+        String tenant = "";
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            output.result(almanac.createTenant(tenant), () -> "Tenant " + tenant + " is ready.");
+            return Exit.OK;
+        }
+    }
+
+    /** Whose token it is. */
+    static final class Scope {
+        @Parameters(arity = "0..1", paramLabel = "TENANT", description = "The token's tenant.")
+        @Nullable
+        String tenant;
+
+        @Option(names = "--all-tenants", description = "A token that reads every tenant, for enrichment.")
+        boolean all;
+
+        /** Null for all tenants. */
+        @Nullable
+        String tenant() {
+            if (all == (tenant != null)) {
+                throw new Failure(Exit.USAGE, "name a tenant or give --all-tenants, and not both");
+            }
+            return tenant;
+        }
+    }
+
+    @Command(
+            name = "create",
+            description = {"Make a token.", "Prints only the token, which is never shown again."},
+            footer = {
+                "  export ALMANAC_TOKEN=$(almanac token create acme --access write)",
+                "  almanac token create --all-tenants"
+            })
+    static final class CreateToken extends ClientCommand {
+        @Mixin
+        Scope scope = new Scope();
+
+        @Option(names = "--access", paramLabel = "read|write", description = "What it may do. Default: read.")
+        Token.Access access = Token.Access.READ;
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            String tenant = scope.tenant();
+            if (tenant == null && access != Token.Access.READ) {
+                throw new Failure(Exit.USAGE, "a token for all tenants can only read");
+            }
+            Token token = tenant == null ? almanac.createReadAllToken() : almanac.createToken(tenant, access);
+            output.result(token.json(), token::secret);
+            output.remark("Keep it now: it is not shown again. To revoke it: almanac token revoke " + token.id() + " "
+                    + (tenant == null ? "--all-tenants" : tenant));
+            return Exit.OK;
+        }
+    }
+
+    @Command(name = "revoke", description = "Revoke a token.", footer = "  almanac token revoke ID acme")
+    static final class RevokeToken extends ClientCommand {
+        @Parameters(index = "0", paramLabel = "ID", description = "The token's id.")
+        String id = "";
+
+        @Mixin
+        Scope scope = new Scope();
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            String tenant = scope.tenant();
+            output.result(
+                    tenant == null ? almanac.revokeReadAllToken(id) : almanac.revokeToken(tenant, id),
+                    () -> "Revoked token " + id + ".");
+            return Exit.OK;
+        }
+    }
+}

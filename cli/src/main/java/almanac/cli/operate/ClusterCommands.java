@@ -1,0 +1,183 @@
+package almanac.cli.operate;
+
+import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.ClusterFiles.Member;
+import almanac.cli.cluster.NodeFolder;
+import almanac.cli.cluster.Ports;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Text;
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A cluster on separate machines. */
+@Command(
+        name = "cluster",
+        description = "Set up a cluster on separate machines.",
+        subcommands = {ClusterCommands.Init.class, ClusterCommands.Format.class, ClusterCommands.Force.class},
+        footer = "  almanac cluster init --help")
+public final class ClusterCommands {
+    @Command(
+            name = "init",
+            description = {
+                "Write the files of a new cluster.",
+                "Each argument is one process. The roles are pointer, store, commit, build and serve."
+            },
+            footer = {
+                "  almanac cluster init --dir prod db{1,2,3}=pointer,store \\",
+                "      work{1,2}=commit work{1,2}=build edge{1..20}=serve"
+            })
+    static final class Init implements Callable<Integer> {
+        @Option(names = "--dir", required = true, paramLabel = "FOLDER", description = "Where to write the files.")
+        Path dir = Path.of("");
+
+        @Parameters(arity = "1..*", paramLabel = "HOST=ROLE[,ROLE]", description = "A node: its host and its roles.")
+        List<String> members = List.of();
+
+        @Option(
+                names = "--port",
+                paramLabel = "P",
+                description = "The first port on each host. Default: ${DEFAULT-VALUE}.")
+        int port = Ports.DEFAULT_FIRST;
+
+        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for cluster.json.")
+        Map<String, String> settings = new LinkedHashMap<>();
+
+        @Mixin
+        Output output = new Output();
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterConfig config =
+                    ClusterFiles.create(dir, members.stream().map(Init::member).toList(), port, settings);
+            output.result(
+                    Map.of(
+                            "dir",
+                            config.folder().toString(),
+                            "nodes",
+                            config.nodes().stream().map(NodeConfig::id).toList()),
+                    () -> Text.table(config.nodes().stream().map(Init::describe).toList())
+                            + """
+
+
+                    1. Copy %s to every machine. It holds the cluster's secrets.
+                    2. Once, for each pointer node on its machine: almanac cluster format --cluster FOLDER/cluster.json --id ID
+                    3. For each node on its machine:               almanac node --cluster FOLDER/cluster.json --id ID""".formatted(config.folder()));
+            if (config.with(Role.POINTER).size() < 3 || config.with(Role.STORE).size() < 3) {
+                output.remark("With fewer than 3 pointer or store nodes, the cluster won't survive the loss of one.");
+            }
+            return Exit.OK.code();
+        }
+
+        private static List<String> describe(NodeConfig node) {
+            return List.of(
+                    node.id(),
+                    node.url().toString(),
+                    node.roles().stream().map(Role::label).collect(Collectors.joining(",")));
+        }
+
+        private static Member member(String argument) {
+            String[] hostAndRoles = argument.split("=", 2);
+            if (hostAndRoles.length < 2) {
+                throw new Failure(Exit.USAGE, "'" + argument + "' is not a node. Write it like db1=pointer,store");
+            }
+            return new Member(
+                    hostAndRoles[0],
+                    Arrays.stream(hostAndRoles[1].split(",", -1))
+                            .map(Init::role)
+                            .distinct()
+                            .toList());
+        }
+
+        private static Role role(String label) {
+            return Arrays.stream(Role.values())
+                    .filter(role -> role.label().equals(label))
+                    .findFirst()
+                    .orElseThrow(() -> new Failure(
+                            Exit.USAGE, "'" + label + "' is not a role. Use pointer, store, commit, build or serve"));
+        }
+    }
+
+    /** Works on the disk of a pointer node that is stopped, and keeps it stopped meanwhile. */
+    abstract static class OnPointerDisk implements Callable<Integer> {
+        @Mixin
+        NodeChoice choice = new NodeChoice();
+
+        @Mixin
+        Output output = new Output();
+
+        /** Returns what to tell the operator. */
+        abstract String apply(ClusterConfig cluster, NodeConfig node);
+
+        @Override
+        public Integer call() throws IOException {
+            ClusterConfig cluster = choice.cluster();
+            NodeConfig node = cluster.node(choice.id);
+            if (!node.has(Role.POINTER)) {
+                throw new Failure(Exit.USAGE, node.id() + " is not a pointer node");
+            }
+            try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
+                String done = apply(cluster, node);
+                output.result(Map.of("node", node.id()), () -> done);
+            }
+            return Exit.OK.code();
+        }
+    }
+
+    @Command(
+            name = "format",
+            description = {
+                "Prepare a pointer node of a new cluster, once, on its own machine.",
+                "Never format a node that lost its disk: just start it, and it catches up from the others."
+            },
+            footer = "  almanac cluster format --cluster prod/cluster.json --id pointer-1")
+    static final class Format extends OnPointerDisk {
+        @Override
+        String apply(ClusterConfig cluster, NodeConfig node) {
+            try {
+                PointerService.format(cluster, node);
+            } catch (IllegalStateException inUse) {
+                throw new Failure(Exit.FAILED, node.id() + " already holds a cluster's data, and was left as it is");
+            }
+            return "Formatted " + node.id() + ".";
+        }
+    }
+
+    @Command(
+            name = "force",
+            description = {"Let a stopped pointer node start although a member is lost for good.", Force.RISK},
+            footer = "  almanac cluster force --cluster prod/cluster.json --id pointer-1 --accept-data-loss")
+    static final class Force extends OnPointerDisk {
+        static final String RISK = "After a full stop the pointer nodes wait for all members, to find the newest log."
+                + " Forcing lets a majority go ahead. If one of those has an old or empty disk, saved writes that only"
+                + " the absent members hold are lost, and their versions are given out again.";
+
+        @Option(names = "--accept-data-loss", description = "Go ahead despite that risk.")
+        boolean accepted;
+
+        @Override
+        String apply(ClusterConfig cluster, NodeConfig node) {
+            if (!accepted) {
+                throw new Failure(Exit.USAGE, RISK + "\nTo go ahead, add --accept-data-loss");
+            }
+            PointerService.force(cluster, node);
+            return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes.";
+        }
+    }
+}

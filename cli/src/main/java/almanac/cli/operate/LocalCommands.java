@@ -1,0 +1,144 @@
+package almanac.cli.operate;
+
+import almanac.cli.cluster.Layout;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.cli.terminal.ClusterFolder;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Progress;
+import almanac.cli.terminal.Text;
+import almanac.server.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A whole cluster on this machine. */
+public final class LocalCommands {
+    private static final Layout STANDARD = Layout.standard(Ports.DEFAULT_FIRST);
+
+    private LocalCommands() {}
+
+    @Command(
+            name = "up",
+            description = {
+                "Start a cluster on this machine.",
+                "Makes it if there is none, starts the nodes that are not running, and returns when all are ready."
+                        + " The default folder is .almanac beside bin/."
+            },
+            footer = {"  almanac up", "  almanac up --dir /tmp/trial --port 8400 --serving 5 --set history_seconds=600"
+            })
+    public static final class Up implements Callable<Integer> {
+        @Mixin
+        ClusterFolder folder = new ClusterFolder();
+
+        @Option(
+                names = "--port",
+                paramLabel = "P",
+                description = "The first of at most 200 ports. Default: ${DEFAULT-VALUE}.")
+        int port = STANDARD.firstPort();
+
+        @Option(names = "--serving", paramLabel = "N", description = "Serving nodes. Default: ${DEFAULT-VALUE}.")
+        int serving = STANDARD.serving();
+
+        @Option(names = "--stores", paramLabel = "N", description = "Store nodes. Default: ${DEFAULT-VALUE}.")
+        int stores = STANDARD.stores();
+
+        @Option(names = "--committers", paramLabel = "N", description = "Commit nodes. Default: ${DEFAULT-VALUE}.")
+        int committers = STANDARD.committers();
+
+        @Option(names = "--builders", paramLabel = "N", description = "Build nodes. Default: ${DEFAULT-VALUE}.")
+        int builders = STANDARD.builders();
+
+        @Option(
+                names = "--serving-dir",
+                paramLabel = "FOLDER",
+                description = "Keep the serving nodes' folders here, such as on a RAM disk.")
+        @Nullable
+        Path servingParent;
+
+        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for cluster.json.")
+        Map<String, String> settings = new LinkedHashMap<>();
+
+        @Mixin
+        Output output = new Output();
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            Path dir = folder.namedOrStandard();
+            Layout layout = new Layout(port, serving, stores, committers, builders, settings, servingParent);
+            LocalCluster cluster = LocalCluster.exists(dir) ? reopen(dir, layout) : LocalCluster.create(dir, layout);
+            long startNanos = System.nanoTime();
+            int started;
+            try (Progress _ = new Progress(
+                    false, () -> "Waiting for the nodes: " + Text.duration(System.nanoTime() - startNanos))) {
+                started = cluster.up();
+            }
+            folder.rememberStarted();
+            ClusterConfig config = cluster.config();
+            String url = config.nodes().getFirst().url().toString();
+            String tokenFile = dir.resolve("admin.token").toString();
+            output.result(
+                    Map.of("dir", dir.toString(), "url", url, "token_file", tokenFile, "started", started),
+                    () -> """
+                    Almanac is ready: %s, %d of them started now, in %s.
+                      API and web page  %s
+                      Admin token       %s
+                      Stop it with      almanac down --dir %s""".formatted(
+                                    Text.count(config.nodes().size(), "node"),
+                                    started,
+                                    Text.duration(System.nanoTime() - startNanos),
+                                    url,
+                                    tokenFile,
+                                    dir));
+            return Exit.OK.code();
+        }
+
+        private LocalCluster reopen(Path dir, Layout asked) throws IOException {
+            LocalCluster cluster = LocalCluster.open(dir);
+            ClusterConfig config = cluster.config();
+            if (!asked.nodes().equals(STANDARD.nodes()) && !asked.nodes().equals(config.nodes())) {
+                output.remark("The cluster exists, so it keeps the nodes and ports in its cluster.json.");
+            }
+            Map<String, String> merged = new LinkedHashMap<>(config.settings());
+            merged.putAll(settings);
+            if (merged.equals(config.settings())) {
+                return cluster;
+            }
+            if (!cluster.isDown()) {
+                output.remark("Nodes that are running take the new settings when they next start.");
+            }
+            new ClusterConfig(config.folder(), config.nodes(), merged).write();
+            return LocalCluster.open(dir);
+        }
+    }
+
+    @Command(
+            name = "down",
+            description = {"Stop a cluster on this machine.", "Its data stays, and `up` starts it again."},
+            footer = "  almanac down --dir /tmp/trial")
+    public static final class Down implements Callable<Integer> {
+        @Mixin
+        ClusterFolder folder = new ClusterFolder();
+
+        @Mixin
+        Output output = new Output();
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            Path dir = folder.namedOrStandard();
+            int stopped = LocalCluster.open(dir).down();
+            folder.forgetStarted();
+            output.result(
+                    Map.of("dir", dir.toString(), "stopped", stopped),
+                    () -> "Stopped " + Text.count(stopped, "node") + ". The data stays in " + dir);
+            return Exit.OK.code();
+        }
+    }
+}

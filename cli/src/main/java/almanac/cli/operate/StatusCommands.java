@@ -1,0 +1,52 @@
+package almanac.cli.operate;
+
+import almanac.cli.terminal.ClientCommand;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.TableCommand;
+import almanac.cli.terminal.Text;
+import almanac.client.Almanac;
+import almanac.client.Table;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Looking at a cluster or a table from outside. */
+public final class StatusCommands {
+    private StatusCommands() {}
+
+    @Command(
+            name = "status",
+            description = "Show the cluster's nodes, or a table's version and copies.",
+            footer = {"  almanac status", "  almanac status acme/prices"})
+    public static final class Status extends ClientCommand {
+        @Parameters(arity = "0..1", paramLabel = "TENANT/TABLE", description = "A table. Default: the cluster.")
+        @Nullable
+        String table;
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            JsonNode status = table == null
+                    ? almanac.status()
+                    : almanac.table(table).info().json();
+            output.result(status, () -> Text.outline(status));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "inspect",
+            description = {
+                "Show a table's snapshot and files, and verify its copies.",
+                "Needs the admin token. Exits with 1 if a copy's content differs from the snapshot's."
+            },
+            footer = "  almanac inspect acme/prices")
+    public static final class Inspect extends TableCommand {
+        @Override
+        protected Exit run(Table table) {
+            JsonNode report = table.inspect();
+            output.result(report, () -> Text.outline(report));
+            return Exit.OK;
+        }
+    }
+}

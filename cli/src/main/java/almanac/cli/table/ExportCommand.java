@@ -1,0 +1,112 @@
+package almanac.cli.table;
+
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Progress;
+import almanac.cli.terminal.TableCommand;
+import almanac.cli.terminal.Text;
+import almanac.client.Export;
+import almanac.client.Table;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = "Write one version of a table as CSV.",
+        footer = {
+            "  almanac export acme/prices > prices.csv",
+            "  almanac export acme/prices -o .            # writes prices.v455.csv, which `upload` knows the base of",
+            "  almanac export acme/prices --version 400 | gzip > old.csv.gz"
+        })
+public final class ExportCommand extends TableCommand {
+    @Option(names = "--version", paramLabel = "N", description = "The version. Default: the latest.")
+    @Nullable
+    Long version;
+
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "PATH",
+            description = "A file, or a folder for TABLE.vN.csv. Default: standard output.")
+    @Nullable
+    Path path;
+
+    @Option(
+            names = {"-q", "--quiet"},
+            description = "Show no progress.")
+    boolean quiet;
+
+    @Override
+    protected Exit run(Table table) throws IOException {
+        try (Export export = version == null ? table.export() : table.export(version)) {
+            if (path == null || path.toString().equals("-")) {
+                // System.out would hide a full disk or a closed pipe.
+                copy(export, new FileOutputStream(FileDescriptor.out), true);
+                return Exit.OK;
+            }
+            Path file = Files.isDirectory(path) ? path.resolve(export.fileName()) : path;
+            if (Files.isDirectory(path) && Files.exists(file)) {
+                throw new Failure(
+                        Exit.FAILED, file + " exists, and may hold your changes. To replace it, name it with -o");
+            }
+            long bytes = save(export, file);
+            output.result(
+                    Map.of("version", export.version(), "file", file.toString(), "bytes", bytes),
+                    () -> "Wrote version " + export.version() + " to " + file + " (" + Text.bytes(bytes) + ").");
+            return Exit.OK;
+        }
+    }
+
+    /** The file appears only when whole: half of one would upload as a table that lost its other rows. */
+    private long save(Export export, Path file) throws IOException {
+        if (Files.exists(file) && !Files.isRegularFile(file)) {
+            try (OutputStream device = Files.newOutputStream(file)) {
+                return copy(export, device, quiet);
+            }
+        }
+        Path target = Files.exists(file) ? file.toRealPath() : file;
+        Path draft = Path.of(target + ".partial-" + ProcessHandle.current().pid());
+        draft.toFile().deleteOnExit();
+        try (FileOutputStream sink = new FileOutputStream(draft.toFile())) {
+            long bytes = copy(export, sink, quiet);
+            sink.getFD().sync();
+            Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+            return bytes;
+        }
+    }
+
+    private static long copy(Export export, OutputStream sink, boolean quiet) throws IOException {
+        AtomicLong bytes = new AtomicLong();
+        long startNanos = System.nanoTime();
+        byte[] buffer = new byte[1 << 20];
+        try (Progress _ = new Progress(
+                quiet,
+                () -> Progress.transfer(
+                        bytes.get(), Double.NaN, bytes.get() * 1e9 / (System.nanoTime() - startNanos)))) {
+            for (int length; (length = read(export, buffer)) > 0; bytes.addAndGet(length)) {
+                sink.write(buffer, 0, length);
+            }
+        }
+        return bytes.get();
+    }
+
+    private static int read(Export export, byte[] buffer) {
+        try {
+            return export.csv().readNBytes(buffer, 0, buffer.length);
+        } catch (IOException e) {
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    "the export was cut short (" + e.getMessage() + "). Run it again with --version "
+                            + export.version());
+        }
+    }
+}

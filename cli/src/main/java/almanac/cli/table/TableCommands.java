@@ -1,0 +1,105 @@
+package almanac.cli.table;
+
+import almanac.cli.terminal.ClientCommand;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.IdempotencyKey;
+import almanac.cli.terminal.Listing;
+import almanac.cli.terminal.TableCommand;
+import almanac.cli.terminal.Text;
+import almanac.client.Almanac;
+import almanac.client.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Whole tables: listing, making, setting and dropping them. */
+@Command(
+        name = "table",
+        description = "Make, set up or drop a table.",
+        subcommands = {TableCommands.Create.class, TableCommands.Configure.class, TableCommands.Drop.class},
+        footer = {"  almanac table create acme/prices sku name price", "  almanac table set acme/prices --copies 5"})
+public final class TableCommands {
+    @Command(name = "tables", description = "List a tenant's tables.", footer = "  almanac tables acme")
+    public static final class ListTables extends ClientCommand {
+        @Parameters(paramLabel = "TENANT", description = "The tenant.")
+        String tenant = "";
+
+        @Mixin
+        Listing listing = new Listing();
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            return listing.print(output, "tables", paging -> almanac.tables(tenant, paging));
+        }
+    }
+
+    @Command(
+            name = "create",
+            description = {"Make an empty table.", "An upload makes its table by itself."},
+            footer = "  almanac table create acme/prices sku name price")
+    static final class Create extends TableCommand {
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "COLUMN", description = "The columns.")
+        List<String> columns = List.of();
+
+        @Option(names = "--key", paramLabel = "COLUMN", description = "The key column. Default: the first.")
+        @Nullable
+        String key;
+
+        @Mixin
+        IdempotencyKey idempotencyKey = new IdempotencyKey();
+
+        @Override
+        protected Exit run(Table table) {
+            String keyColumn = key != null ? key : columns.getFirst();
+            return saved(table.name() + " is ready", table.create(keyColumn, columns, idempotencyKey.options()));
+        }
+    }
+
+    @Command(
+            name = "set",
+            description = "Change a table's settings.",
+            footer = "  almanac table set acme/prices --copies 5")
+    static final class Configure extends TableCommand {
+        @Option(names = "--copies", paramLabel = "N", description = "How many serving nodes hold the table.")
+        @Nullable
+        Integer copies;
+
+        @Option(
+                names = "--overwrite-edits",
+                arity = "1",
+                paramLabel = "true|false",
+                description = "Whether uploads replace earlier edits by default.")
+        @Nullable
+        Boolean overwriteEdits;
+
+        @Override
+        protected Exit run(Table table) {
+            JsonNode afterCopies = copies == null ? null : table.setCopies(copies);
+            JsonNode settings = overwriteEdits == null ? afterCopies : table.setOverwriteEdits(overwriteEdits);
+            if (settings == null) {
+                throw new Failure(Exit.USAGE, "nothing to set. Give --copies or --overwrite-edits");
+            }
+            output.result(settings, () -> Text.outline(settings));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "drop",
+            description = {"Drop a table.", "`restore` brings it back for as long as its history lasts."},
+            footer = "  almanac table drop acme/prices")
+    static final class Drop extends TableCommand {
+        @Mixin
+        IdempotencyKey idempotencyKey = new IdempotencyKey();
+
+        @Override
+        protected Exit run(Table table) {
+            return saved("Dropped " + table.name(), table.drop(idempotencyKey.options()));
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package almanac.cli.terminal;
+
+import almanac.client.Almanac;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+
+/** A command that talks to a cluster. It ends well by returning, and otherwise throws what {@link Failure} explains. */
+public abstract class ClientCommand implements Callable<Integer> {
+    @Mixin
+    protected final Output output = new Output();
+
+    @Mixin
+    protected final Connection connection = new Connection();
+
+    protected abstract Exit run(Almanac almanac) throws Exception;
+
+    @Override
+    public final Integer call() throws Exception {
+        return run(connection.open()).code();
+    }
+}

@@ -1,0 +1,88 @@
+package almanac.cli.terminal;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.client.Almanac;
+import almanac.client.ClientOptions;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that name a cluster and a token. With none, they mean the local cluster and its admin. */
+public final class Connection {
+    @Mixin
+    ClusterFolder folder = new ClusterFolder();
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            description = "Nodes of another cluster, whose token is in ALMANAC_TOKEN. Also ALMANAC_URL.")
+    List<URI> urls = List.of();
+
+    @Option(names = "--token-file", paramLabel = "FILE", description = "Read the token from this file.")
+    @Nullable
+    Path tokenFile;
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep retrying. Default: 30.")
+    int timeoutSeconds = 30;
+
+    public Almanac open() throws IOException {
+        List<URI> nodes = nodes();
+        return Almanac.connect(
+                nodes, token(nodes), ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(timeoutSeconds)));
+    }
+
+    public List<URI> nodes() throws IOException {
+        if (!urls.isEmpty()) {
+            return urls;
+        }
+        String inEnvironment = environment("ALMANAC_URL");
+        if (folder.named == null && !inEnvironment.isEmpty()) {
+            return List.of(inEnvironment.split(",")).stream().map(URI::create).toList();
+        }
+        Path dir = folder.namedOrLastStarted();
+        if (!LocalCluster.exists(dir)) {
+            throw new Failure(
+                    Exit.UNAVAILABLE,
+                    "there is no cluster in " + dir + ". Start one with `almanac up`, or name one with --dir or --url");
+        }
+        LocalCluster cluster = LocalCluster.open(dir);
+        if (cluster.isDown()) {
+            throw new Failure(Exit.UNAVAILABLE, "the cluster is not running. Start it with: almanac up --dir " + dir);
+        }
+        return urlsOf(cluster);
+    }
+
+    /** The local admin token goes only to its own cluster's nodes. */
+    private String token(List<URI> nodes) throws IOException {
+        if (tokenFile != null) {
+            return Files.readString(tokenFile).strip();
+        }
+        if (!environment("ALMANAC_TOKEN").isEmpty()) {
+            return environment("ALMANAC_TOKEN");
+        }
+        Path dir = folder.namedOrLastStarted();
+        if (LocalCluster.exists(dir)) {
+            LocalCluster cluster = LocalCluster.open(dir);
+            if (urlsOf(cluster).containsAll(nodes)) {
+                return cluster.config().adminToken();
+            }
+        }
+        throw new Failure(Exit.DENIED, "that cluster needs a token. Set ALMANAC_TOKEN, or use --token-file");
+    }
+
+    private static List<URI> urlsOf(LocalCluster cluster) {
+        return cluster.config().nodes().stream().map(NodeConfig::url).toList();
+    }
+
+    private static String environment(String name) {
+        return System.getenv().getOrDefault(name, "").strip();
+    }
+}

@@ -1,0 +1,23 @@
+package almanac.cli.terminal;
+
+import java.util.function.Supplier;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A command's result goes to standard output, for people or as JSON. Remarks go to standard error. */
+public final class Output {
+    public static final String JSON_OPTION = "--json";
+
+    @Option(names = JSON_OPTION, description = "Print the result, or the error, as one line of JSON.")
+    boolean json;
+
+    public void result(Object reply, Supplier<String> forPeople) {
+        System.out.println(json ? JsonMapper.shared().writeValueAsString(reply) : forPeople.get());
+    }
+
+    public void remark(String text) {
+        if (!json) {
+            System.err.println(text);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package almanac.cli.upload;
+
+import almanac.client.UploadOptions.Duplicates;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The API's options of an upload. */
+final class FileOptions {
+    private static final Pattern API_SPELLING = Pattern.compile(
+            "(?<= )(base|on_conflict|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key)=");
+
+    @Mixin
+    BaseOptions base = new BaseOptions();
+
+    @Option(names = "--key", paramLabel = "COLUMN", description = "The key column of a new table. Default: the first.")
+    @Nullable
+    String key;
+
+    @Option(
+            names = "--overwrite-edits",
+            negatable = true,
+            description = "The file is the whole truth, and replaces earlier edits. By default, an edit stays"
+                    + " unless the file changed the same cell since the previous file.")
+    @Nullable
+    Boolean overwriteEdits;
+
+    @Option(names = "--dry-run", description = "Commit nothing, and report what would change.")
+    boolean dryRun;
+
+    @Option(names = "--no-create", description = "Refuse if there is no such table.")
+    boolean noCreate;
+
+    @Option(
+            names = "--duplicates",
+            paramLabel = "first|last",
+            description = "Which of several differing rows with one key counts. Default: refuse the file.")
+    @Nullable
+    Duplicates duplicates;
+
+    @Option(names = "--allow-empty", description = "Accept a file with no rows, which empties the table.")
+    boolean allowEmpty;
+
+    @Option(names = "--allow-schema-change", description = "Accept added or missing columns.")
+    boolean allowSchemaChange;
+
+    @Option(
+            names = "--delimiter",
+            paramLabel = "NAME",
+            description = "The separator, if the header leaves it in doubt.")
+    @Nullable
+    String delimiter;
+
+    @Option(names = "--charset", paramLabel = "NAME", description = "Such as windows-1252. Default: UTF-8.")
+    @Nullable
+    String charset;
+
+    /** The options that were given, by their names in the API. */
+    Map<String, String> query() {
+        Map<String, String> query = base.query();
+        put(query, "key", key);
+        put(query, "overwrite_edits", overwriteEdits);
+        put(query, "dry_run", dryRun ? "true" : null);
+        put(query, "create", noCreate ? "false" : null);
+        put(query, "duplicates", duplicates == null ? null : duplicates.name().toLowerCase(Locale.ROOT));
+        put(query, "allow_empty", allowEmpty ? "true" : null);
+        put(query, "allow_schema_change", allowSchemaChange ? "true" : null);
+        put(query, "delimiter", delimiter);
+        put(query, "charset", charset);
+        return query;
+    }
+
+    private static void put(Map<String, String> query, String name, @Nullable Object value) {
+        if (value != null) {
+            query.put(name, value.toString());
+        }
+    }
+
+    /** Rewrites a cure such as {@code allow_empty=true} so that it can be pasted into the command. */
+    static String inCommandLineTerms(String message) {
+        return API_SPELLING
+                .matcher(message)
+                .replaceAll(option -> "--" + option.group(1).replace('_', '-') + "=");
+    }
+}

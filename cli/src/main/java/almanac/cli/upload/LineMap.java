@@ -1,0 +1,44 @@
+package almanac.cli.upload;
+
+import almanac.server.csv.Header;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns the server's "part 7, line 12" into a line of the user's own file. Thread-safe. */
+final class LineMap {
+    /** In every part, the header follows a {@code sep=} line. */
+    private static final int HEADER_LINE = 2;
+
+    private final Header header;
+    private final long topLines;
+    private final Map<Integer, Long> rowLines = new ConcurrentHashMap<>();
+
+    LineMap(Header header, long topLines) {
+        this.header = header;
+        this.topLines = topLines;
+    }
+
+    void count(Part part) {
+        rowLines.put(part.number(), part.rowLines());
+    }
+
+    /** Rewrites an error that names a place, if all parts before it have been counted. */
+    ObjectNode relocate(ObjectNode error) {
+        int part = error.path("part").asInt(1);
+        if (!error.has("line") || !IntStream.range(1, part).allMatch(rowLines::containsKey)) {
+            return error;
+        }
+        long inPart = error.required("line").asLong();
+        long before = IntStream.range(1, part)
+                .mapToLong(number -> rowLines.getOrDefault(number, 0L))
+                .sum();
+        long line = inPart <= topLines ? header.line() : header.firstRowLine() + before + inPart - topLines - 1;
+        String cause = error.path("message")
+                .asString("")
+                .replaceFirst("^(Part \\d+, line|Line) \\d+: ", "")
+                .replaceAll("\\bline " + HEADER_LINE + "\\b", "line " + header.line());
+        return error.put("line", line).put("part", 1).put("message", "Line " + line + ": " + cause);
+    }
+}

@@ -1,0 +1,82 @@
+package almanac.cli.upload;
+
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What an upload reads: a file, which a later run can read again, or a pipe, which it can't. */
+final class Source implements AutoCloseable {
+    private final String name;
+    private final PushbackInputStream stream;
+    private final @Nullable Path file;
+    private final Optional<String> identity;
+
+    private Source(String name, InputStream stream, @Nullable Path file) throws IOException {
+        this.name = name;
+        this.stream = new PushbackInputStream(stream, 2);
+        this.file = file;
+        this.identity = identify();
+    }
+
+    static Source open(Path path) throws IOException {
+        if (path.toString().equals("-")) {
+            return new Source("standard input", System.in, null);
+        }
+        if (Files.isDirectory(path)) {
+            throw new Failure(Exit.USAGE, path + " is a folder. Name a CSV file");
+        }
+        return new Source(path.toString(), Files.newInputStream(path), Files.isRegularFile(path) ? path : null);
+    }
+
+    String name() {
+        return name;
+    }
+
+    InputStream stream() {
+        return stream;
+    }
+
+    /** NaN for a pipe. */
+    double sizeBytes() throws IOException {
+        return file == null ? Double.NaN : Files.size(file);
+    }
+
+    /** Ask before reading. */
+    boolean isGzip() throws IOException {
+        byte[] start = stream.readNBytes(2);
+        stream.unread(start);
+        return start.length == 2 && start[0] == 0x1f && start[1] == (byte) 0x8b;
+    }
+
+    /** Stays the same only while the file is untouched: unlike the time of modification, ctime can't be set back. */
+    Optional<String> identity() {
+        return identity;
+    }
+
+    /** A file that was written to while it was read may be half old and half new, or cut short. */
+    void requireUnchanged() throws IOException {
+        if (!identify().equals(identity)) {
+            throw new Failure(
+                    Exit.FAILED,
+                    name + " changed while it was being read, so nothing was committed. Upload it once it is complete");
+        }
+    }
+
+    private Optional<String> identify() throws IOException {
+        return file == null
+                ? Optional.empty()
+                : Optional.of(new TreeMap<>(Files.readAttributes(file, "unix:dev,ino,size,ctime")).toString());
+    }
+
+    @Override
+    public void close() throws IOException {
+        stream.close();
+    }
+}

@@ -1,0 +1,105 @@
+package almanac.cli.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.Limits;
+import almanac.engine.port.RowSorter.Dialect;
+import almanac.server.csv.Header;
+import almanac.server.csv.HeaderSearch;
+import almanac.server.csv.RecordCutter;
+import almanac.server.csv.Slice;
+import almanac.server.csv.TextInput;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a CSV stream into parts, each a whole UTF-8 file with a header. It reads with the server's own code, so the two
+ * agree on where a row ends. The cuts depend only on the content, which lets a later run skip parts. For one thread.
+ */
+final class Splitter implements AutoCloseable {
+    private final InputStream source;
+    private final TextInput text;
+    private final int partBytes;
+    private final int readBytes;
+    private final Header header;
+    private final byte[] top;
+    private final RecordCutter cutter;
+    private int parts;
+    private boolean finished;
+    private long sourceBytes;
+    private long textBytes;
+    private volatile double expansion = 1;
+
+    /** Reads as far as the header. A flaw that is found here is an {@code AlmanacException} or a {@code CsvFault}. */
+    Splitter(InputStream source, Dialect dialect, int partBytes) throws IOException {
+        this.source = source;
+        this.partBytes = partBytes;
+        this.readBytes = Math.min(partBytes, Part.STEP_BYTES);
+        this.text = new TextInput(dialect, Limits.UPLOAD_BYTES);
+        HeaderSearch search = new HeaderSearch(dialect.delimiter(), 1);
+        Header found = null;
+        while (found == null) {
+            found = search.add(read(), text.ended());
+        }
+        this.header = found;
+        this.top = top(found);
+        this.cutter = new RecordCutter(found);
+        cutter.add(search.rest());
+    }
+
+    /** The next part, or null after the last. A file with no rows still has one. */
+    @Nullable
+    Part next() throws IOException {
+        if (finished) {
+            return null;
+        }
+        while (!text.ended() && !cutter.overflowed() && cutter.readyBytes() < partBytes) {
+            cutter.add(read());
+        }
+        // An endless row goes to the server as it is, to be refused there with its line.
+        finished = text.ended() || cutter.overflowed();
+        List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
+        return rows.isEmpty() && parts > 0 ? null : new Part(++parts, top, rows);
+    }
+
+    LineMap lineMap() {
+        return new LineMap(header, Part.countLines(List.of(Slice.of(top))));
+    }
+
+    /** Bytes of text for each byte of the source so far, which gzip and UTF-16 change. Any thread may ask. */
+    double expansion() {
+        return expansion;
+    }
+
+    private Slice read() throws IOException {
+        Slice next;
+        while ((next = text.poll(readBytes)) == null) {
+            byte[] piece = new byte[readBytes];
+            int length = source.readNBytes(piece, 0, piece.length);
+            sourceBytes += length;
+            text.feed(length == piece.length ? piece : Arrays.copyOf(piece, length));
+        }
+        textBytes += next.length();
+        expansion = (double) textBytes / Math.max(1, sourceBytes);
+        return next;
+    }
+
+    /** Spells out what the whole file's top settled, which the rows of one part might not. */
+    private static byte[] top(Header header) {
+        String separator = Character.toString(header.separator());
+        String names = header.names().stream()
+                .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining(separator));
+        String unnamed = separator.repeat(header.width() - header.names().size());
+        return ("sep=" + separator + "\n" + names + unnamed + "\n").getBytes(UTF_8);
+    }
+
+    @Override
+    public void close() {
+        text.close();
+    }
+}

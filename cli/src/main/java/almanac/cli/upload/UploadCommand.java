@@ -1,0 +1,234 @@
+package almanac.cli.upload;
+
+import static almanac.cli.terminal.Text.count;
+import static almanac.cli.terminal.Text.number;
+
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.IdempotencyKey;
+import almanac.cli.terminal.Progress;
+import almanac.cli.terminal.TableCommand;
+import almanac.cli.terminal.Text;
+import almanac.client.AlmanacClientException;
+import almanac.client.OutcomeUnknownException;
+import almanac.client.Table;
+import almanac.client.UnavailableException;
+import almanac.client.Upload;
+import almanac.client.UploadResult;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+        name = "upload",
+        description = {
+            "Replace a table's rows with a CSV file's.",
+            "Makes the table if there is none. Edits made meanwhile stay. A large file goes in parallel parts;"
+                    + " if that is interrupted, the same command carries on where it was."
+        },
+        footer = {
+            "  almanac upload acme/prices prices.csv",
+            "  almanac upload acme/prices prices.csv.gz --dry-run",
+            "  almanac upload acme/prices prices.v455.csv --base 455 --on-conflict rebase"
+        })
+public final class UploadCommand extends TableCommand {
+    private static final int LARGEST_PART_MEGABYTES = 1024;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "CSV, plain or gzipped. - is standard input.")
+    Path file = Path.of("-");
+
+    @Mixin
+    FileOptions options = new FileOptions();
+
+    @Mixin
+    IdempotencyKey idempotencyKey = new IdempotencyKey();
+
+    @Option(names = "--part-size", paramLabel = "MIB", description = "The size of a part. Default: ${DEFAULT-VALUE}.")
+    int partMegabytes = 32;
+
+    @Option(names = "--parallel", paramLabel = "N", description = "Parts in flight at once. Default: ${DEFAULT-VALUE}.")
+    int parallel = 6;
+
+    @Option(names = "--compress", description = "Gzip each part on its way, for a slow link.")
+    boolean compress;
+
+    @Option(names = "--restart", description = "Begin afresh, rather than resume an interrupted upload.")
+    boolean restart;
+
+    @Option(
+            names = {"-q", "--quiet"},
+            description = "Show no progress.")
+    boolean quiet;
+
+    @Override
+    protected Exit run(Table table) throws IOException, InterruptedException {
+        if (parallel < 1 || partMegabytes < 1 || partMegabytes > LARGEST_PART_MEGABYTES) {
+            throw new Failure(
+                    Exit.USAGE, "--parallel must be at least 1, and --part-size from 1 to " + LARGEST_PART_MEGABYTES);
+        }
+        try (Source source = Source.open(file)) {
+            offerBase(table);
+            long startNanos = System.nanoTime();
+            UploadResult result = upload(table, source);
+            output.result(result.json(), () -> describe(table, result, System.nanoTime() - startNanos));
+            return Exit.OK;
+        }
+    }
+
+    private UploadResult upload(Table table, Source source) throws IOException, InterruptedException {
+        Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel, compress);
+        try (Progress progress = new Progress(quiet, () -> "Waiting for " + source.name())) {
+            Transfer transfer = new Transfer(table, source, options.query(), pace, progress);
+            if (source.sizeBytes() <= pace.partBytes() && !compress) {
+                return transfer.inOneRequest(idempotencyKey.value());
+            }
+            Optional<String> identity = source.identity();
+            if (identity.isEmpty()) {
+                return fromPipe(table, transfer);
+            }
+            List<Object> request = List.of(
+                    connection.nodes(),
+                    table.name(),
+                    identity.get(),
+                    options.query(),
+                    partMegabytes,
+                    idempotencyKey.given());
+            return fromFile(transfer, Bookmark.of(request.toString()));
+        } catch (Failure | AlmanacClientException thrown) {
+            throw naming(source, Failure.explain(thrown).orElseThrow());
+        }
+    }
+
+    private UploadResult fromFile(Transfer transfer, Bookmark bookmark) throws IOException, InterruptedException {
+        Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
+        String key = earlierKey.orElse(idempotencyKey.value());
+        try {
+            bookmark.save(key);
+        } catch (IOException e) {
+            output.remark(
+                    "This upload won't be able to resume: can't write " + bookmark.file() + ". Set XDG_STATE_HOME.");
+        }
+        Exit ifCutOff = Exit.UNAVAILABLE;
+        try {
+            Upload upload = transfer.open(key);
+            Set<Integer> durable =
+                    earlierKey.isPresent() ? Set.copyOf(upload.status().parts()) : Set.of();
+            if (earlierKey.isPresent()) {
+                output.remark("Resuming upload " + upload.id() + ", which has " + count(durable.size(), "part") + ".");
+            }
+            int parts = sendOrAbort(transfer, upload, durable);
+            ifCutOff = Exit.OUTCOME_UNKNOWN;
+            UploadResult result = transfer.commit(upload, parts);
+            bookmark.remove();
+            return result;
+        } catch (OutcomeUnknownException | UnavailableException cutOff) {
+            throw cutOff(ifCutOff, cutOff, "Run the same command again: it carries on from here.");
+        } catch (Failure | AlmanacClientException refused) {
+            bookmark.remove();
+            throw refused;
+        }
+    }
+
+    private UploadResult fromPipe(Table table, Transfer transfer) throws IOException, InterruptedException {
+        Upload upload = transfer.open(idempotencyKey.value());
+        int parts;
+        try {
+            parts = sendOrAbort(transfer, upload, Set.of());
+        } catch (OutcomeUnknownException | UnavailableException cutOff) {
+            throw cutOff(Exit.UNAVAILABLE, cutOff, "Nothing was committed. Upload it again.");
+        }
+        try {
+            return transfer.commit(upload, parts);
+        } catch (OutcomeUnknownException | UnavailableException cutOff) {
+            throw cutOff(
+                    Exit.OUTCOME_UNKNOWN,
+                    cutOff,
+                    "The upload may still commit. See: almanac uploads show " + table.name() + " " + upload.id());
+        }
+    }
+
+    /** A flawed file can never be committed, so its parts need not wait a day for their space to be freed. */
+    private int sendOrAbort(Transfer transfer, Upload upload, Set<Integer> durable)
+            throws IOException, InterruptedException {
+        try {
+            return transfer.sendParts(upload, part -> !durable.contains(part));
+        } catch (Failure flaw) {
+            try {
+                upload.abort();
+            } catch (AlmanacClientException e) {
+                flaw.addSuppressed(e);
+            }
+            throw flaw;
+        }
+    }
+
+    /** An export's name holds its version. Only the user knows whether the file is still that export, edited. */
+    @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again when there is no terminal.
+    private void offerBase(Table table) {
+        Matcher name = Pattern.compile(Pattern.quote(table.name().table()) + "\\.v(\\d{1,18})\\b.*")
+                .matcher(String.valueOf(file.getFileName()));
+        if (options.base.version != null || !name.matches()) {
+            return;
+        }
+        String offer = "This looks like an export of version " + name.group(1) + ". With that as its base, the file"
+                + " replaces edits up to then, and can't overwrite newer changes.";
+        Console console = System.console();
+        if (console == null || !console.isTerminal() || quiet) {
+            output.remark(offer + " To use it: --base " + name.group(1));
+            return;
+        }
+        String answer = console.readLine("%s%nUse it as the base? [Y/n] ", offer);
+        if (answer == null) {
+            throw new Failure(Exit.FAILED, "no answer, so nothing was uploaded");
+        }
+        if (answer.strip().matches("(?i)|y|yes")) {
+            options.base.version = Long.parseLong(name.group(1));
+        }
+    }
+
+    private String describe(Table table, UploadResult result, long tookNanos) {
+        String edits = "Edited rows: %s put on top of the file, %s kept, %s overwritten."
+                .formatted(
+                        number(result.rebasedEdits()), number(result.keptEdits()), number(result.overwrittenEdits()));
+        if (options.dryRun) {
+            return "Dry run: nothing was committed.\n" + Text.outline(result.json());
+        }
+        String summary = "%s %s: %s, version %d, in %s."
+                .formatted(
+                        result.created() ? "Made" : "Replaced",
+                        table.name(),
+                        count(result.rows(), "row"),
+                        result.version(),
+                        Text.duration(tookNanos));
+        if (result.rebasedEdits() + result.keptEdits() + result.overwrittenEdits() > 0) {
+            summary += "\n" + edits + " To list them: almanac uploads edits " + table.name() + " " + result.upload();
+        }
+        return result.created()
+                ? summary
+                : summary + "\nTo take it back: almanac undo " + table.name() + " " + result.upload();
+    }
+
+    private static Failure cutOff(Exit exit, AlmanacClientException cause, String cure) {
+        ObjectNode error = Failure.errorOf(cause).put("message", cause.problem().message() + "\n" + cure);
+        return new Failure(exit, error.without("idempotency_key"));
+    }
+
+    private static Failure naming(Source source, Failure failure) {
+        ObjectNode error = failure.error().deepCopy();
+        String message = FileOptions.inCommandLineTerms(String.valueOf(failure.getMessage()));
+        if (message.startsWith("Line ")) {
+            message = source.name() + ", l" + message.substring(1);
+        }
+        return new Failure(failure.exit(), error.put("message", message).without("part"));
+    }
+}

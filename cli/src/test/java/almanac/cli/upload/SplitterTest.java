@@ -1,0 +1,131 @@
+package almanac.cli.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.port.RowSorter.Dialect;
+import almanac.server.csv.CsvFault;
+import almanac.server.csv.Slice;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+class SplitterTest {
+    private static final int PART_BYTES = 40_000;
+    private static final String TOP = "Price list\n\nsku;\"long\nnote\"\n";
+    private static final int TOP_LINES = 4;
+    private static final List<String> CELLS =
+            List.of("plain", "5\" nail", "\"two\nlines\"", "\"a;b\r\n\"\"c\"\";\n\"", "\"\"", "größe", "\"\r\"");
+
+    @ParameterizedTest
+    @CsvSource({"1,false,false", "2,true,false", "3,false,true", "4,true,true"})
+    void partsHoldTheFilesRowsAndErrorsNameItsLines(int seed, boolean utf16, boolean gzip) throws IOException {
+        String rows = rows(new Random(seed));
+        byte[] bytes = (TOP + rows).getBytes(utf16 ? UTF_16 : UTF_8);
+        List<CsvRecord> expected = parse(rows);
+        int found = 0;
+        int parts = 0;
+        try (Splitter splitter = splitter(gzip ? gzip(bytes) : bytes, gzip)) {
+            LineMap lines = splitter.lineMap();
+            for (Part part; (part = splitter.next()) != null; parts++) {
+                lines.count(part);
+                List<CsvRecord> records = parse(text(part));
+                assertThat(records.get(1).getFields()).containsExactly("sku", "long\nnote");
+                for (CsvRecord record : records.subList(2, records.size())) {
+                    CsvRecord original = expected.get(found++);
+                    assertThat(record.getFields()).isEqualTo(original.getFields());
+                    assertThat(lines.relocate(error(part.number(), record.getStartingLineNumber()))
+                                    .required("message")
+                                    .asString())
+                            .isEqualTo("Line %d: the header on line 3 has 2"
+                                    .formatted(TOP_LINES + original.getStartingLineNumber()));
+                }
+            }
+        }
+        assertThat(found).isEqualTo(expected.size());
+        assertThat(parts).isGreaterThan(3);
+    }
+
+    @Test
+    void aFileWithNoRowsIsOnePart() throws IOException {
+        try (Splitter splitter = splitter("sku,price".getBytes(UTF_8), false)) {
+            assertThat(text(splitter.next())).isEqualTo("sep=,\n\"sku\",\"price\"\n");
+            assertThat(splitter.next()).isNull();
+        }
+    }
+
+    @Test
+    void anUnclosedQuoteEndsTheSplittingInBoundedMemory() throws IOException {
+        byte[] bytes = ("sku,note\na,\"open\n" + "b,c\n".repeat(5_000_000)).getBytes(UTF_8);
+        try (Splitter splitter = splitter(bytes, false)) {
+            assertThat(splitter.next().rowBytes()).isLessThan(4 << 20);
+            assertThat(splitter.next()).isNull();
+        }
+    }
+
+    @Test
+    void aGzipFileThatWasCutShortNeverEndsAsIfWhole() throws IOException {
+        byte[] whole = gzip((TOP + rows(new Random(5))).getBytes(UTF_8));
+        try (Splitter splitter = splitter(Arrays.copyOf(whole, whole.length - 4), true)) {
+            assertThatThrownBy(() -> {
+                        while (splitter.next() != null) {}
+                    })
+                    .isInstanceOf(CsvFault.class);
+        }
+    }
+
+    private static String rows(Random random) {
+        StringBuilder rows = new StringBuilder();
+        for (int row = 0; row < 30_000; row++) {
+            rows.append('k').append(row).append(';').append(CELLS.get(random.nextInt(CELLS.size())));
+            rows.append(List.of("\n", "\r\n", "\r", "\n\n").get(random.nextInt(4)));
+        }
+        return rows.toString();
+    }
+
+    private static Splitter splitter(byte[] bytes, boolean gzip) throws IOException {
+        return new Splitter(new ByteArrayInputStream(bytes), new Dialect(gzip, null, null), PART_BYTES);
+    }
+
+    private static ObjectNode error(int part, long line) {
+        return JsonMapper.shared()
+                .createObjectNode()
+                .put("part", part)
+                .put("line", line)
+                .put("message", "Part " + part + ", line " + line + ": the header on line 2 has 2");
+    }
+
+    private static List<CsvRecord> parse(String text) {
+        return CsvReader.builder().fieldSeparator(';').ofCsvRecord(text).stream()
+                .toList();
+    }
+
+    private static String text(Part part) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (Slice slice : part.text()) {
+            bytes.write(slice.array(), slice.from(), slice.length());
+        }
+        return bytes.toString(UTF_8);
+    }
+
+    private static byte[] gzip(byte[] plain) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new GZIPOutputStream(bytes)) {
+            gzip.write(plain);
+        }
+        return bytes.toByteArray();
+    }
+}
