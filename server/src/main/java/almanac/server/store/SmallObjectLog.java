@@ -1,17 +1,16 @@
 package almanac.server.store;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import almanac.engine.ErrorCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class SmallObjectLog implements AutoCloseable {
     private static final int GROUP_BYTES = 2 << 20;
     private static final int MAX_WAITING_BYTES = 128 << 20;
-    private static final int MAX_WAITING_OBJECTS = 16_384;
+    private static final int OVERHEAD_BYTES = 2048;
 
     private record Append(Seal seal, ByteBuffer sealed, Consumer<Stored> publish, CompletableFuture<Void> done) {}
 
-    private final BlockingQueue<Append> waiting = new ArrayBlockingQueue<>(MAX_WAITING_OBJECTS);
+    private final Queue<Append> waiting = new ConcurrentLinkedQueue<>();
     private final Semaphore waitingBytes = new Semaphore(MAX_WAITING_BYTES);
     private final ByteBuffer group = ByteBuffer.allocateDirect(GROUP_BYTES + 2 * Stored.MAX_SMALL_BYTES);
     private final Path folder;
@@ -46,11 +45,12 @@ final class SmallObjectLog implements AutoCloseable {
     /** Never blocks. {@code publish} runs once the object is durable, before its file can be taken for dead. */
     CompletableFuture<Void> append(Seal seal, ByteBuffer sealed, Consumer<Stored> publish) {
         Append append = new Append(seal, sealed, publish, new CompletableFuture<>());
-        if (!closed && waitingBytes.tryAcquire(seal.sealedBytes())) {
-            if (waiting.offer(append)) {
+        if (!closed && waitingBytes.tryAcquire(seal.sealedBytes() + OVERHEAD_BYTES)) {
+            waiting.add(append);
+            LockSupport.unpark(writer);
+            if (!closed || !waiting.remove(append)) {
                 return append.done;
             }
-            waitingBytes.release(seal.sealedBytes());
         }
         return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because("the disk is behind; try again"));
     }
@@ -58,19 +58,18 @@ final class SmallObjectLog implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        LockSupport.unpark(writer);
         Threads.join(writer);
     }
 
     private void run() {
-        try {
-            while (!closed || !waiting.isEmpty()) {
-                Append first = waiting.poll(50, MILLISECONDS);
-                if (first != null) {
-                    writeGroup(first);
-                }
+        while (!closed || !waiting.isEmpty()) {
+            Append first = waiting.poll();
+            if (first != null) {
+                writeGroup(first);
+            } else {
+                LockSupport.park(this);
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
         }
     }
 
@@ -80,7 +79,7 @@ final class SmallObjectLog implements AutoCloseable {
         for (Append next = first; next != null; next = bytes < GROUP_BYTES ? waiting.poll() : null) {
             appends.add(next);
             bytes += LogFile.recordBytes(next.seal);
-            waitingBytes.release(next.seal.sealedBytes());
+            waitingBytes.release(next.seal.sealedBytes() + OVERHEAD_BYTES);
         }
         try {
             LogFile file = currentFile();

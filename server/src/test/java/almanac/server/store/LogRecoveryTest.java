@@ -1,0 +1,121 @@
+package almanac.server.store;
+
+import static almanac.server.store.ObjectStoreContract.contentOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a restart makes of a log that a crash or a bad disk has damaged. */
+class LogRecoveryTest {
+    private static final int LENGTH = 20;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aTailTornAtAnyByteLosesOnlyTheUnansweredPut() throws IOException {
+        Path log = write("a", "b");
+        byte[] whole = Files.readAllBytes(log);
+        for (int kept = whole.length / 2; kept < whole.length; kept++) {
+            byte[] cut = Arrays.copyOf(whole, kept);
+            for (byte[] torn : List.of(cut, Arrays.copyOf(cut, whole.length))) {
+                Files.write(log, torn);
+                assertThat(recover("a", "b")).containsExactly(Wire.Found.YES, Wire.Found.NO);
+            }
+        }
+    }
+
+    @Test
+    void damageToAnyByteCostsAtMostItsOwnObject() throws IOException {
+        Path log = write("a", "b", "c");
+        byte[] whole = Files.readAllBytes(log);
+        int recordBytes = whole.length / 3;
+        for (int at = recordBytes; at < 2 * recordBytes; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= 0x10;
+            Files.write(log, damaged);
+            List<Wire.Found> found = recover("a", "b", "c");
+            assertThat(found).startsWith(Wire.Found.YES).endsWith(Wire.Found.YES);
+            if (at >= 2 * recordBytes - LENGTH) {
+                assertThat(found.get(1)).isEqualTo(Wire.Found.CORRUPT);
+            }
+        }
+    }
+
+    @Test
+    void contentThatImitatesARecordIsNotTakenForOne() throws IOException {
+        Path first = write("forged");
+        byte[] record = Files.readAllBytes(first);
+        Files.delete(first);
+        try (LocalObjects objects = open()) {
+            save(objects, "carrier", record);
+        }
+        byte[] damaged = Files.readAllBytes(onlyLog());
+        damaged[0] ^= 1;
+        Files.write(onlyLog(), damaged);
+
+        assertThat(recover("forged")).containsExactly(Wire.Found.NO);
+    }
+
+    @Test
+    void deletesOutliveARestart() throws IOException {
+        write("a", "b");
+        try (LocalObjects objects = open()) {
+            objects.delete(List.of("a"));
+        }
+        assertThat(recover("a", "b")).containsExactly(Wire.Found.NO, Wire.Found.YES);
+    }
+
+    private Path write(String... names) throws IOException {
+        try (LocalObjects objects = open()) {
+            for (String name : names) {
+                save(objects, name, contentOf(name, LENGTH));
+            }
+        }
+        return onlyLog();
+    }
+
+    private static void save(LocalObjects objects, String name, byte[] content) {
+        byte[] prefix = Seal.prefixOf(name, content, 1);
+        ByteBuffer sealed =
+                ByteBuffer.allocate(prefix.length + content.length).put(prefix).put(content);
+        objects.saveSmall(name, sealed.flip(), Lane.PROMPT, old -> true).join();
+    }
+
+    /** What a read of each name finds after a restart. Any bytes that it returns must be right. */
+    private List<Wire.Found> recover(String... names) throws IOException {
+        List<Wire.Found> found = new ArrayList<>();
+        try (LocalObjects objects = open()) {
+            for (String name : names) {
+                Wire.Answer answer = new LocalReads(objects.catalog()).range(new Wire.Range(name, 0, LENGTH));
+                if (answer.found() == Wire.Found.YES) {
+                    assertThat(answer.bytes()).isEqualTo(ByteBuffer.wrap(contentOf(name, LENGTH)));
+                }
+                found.add(answer.found());
+            }
+        }
+        return found;
+    }
+
+    private LocalObjects open() throws IOException {
+        LocalObjects objects =
+                new LocalObjects(folder, StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())));
+        objects.recover();
+        return objects;
+    }
+
+    private Path onlyLog() throws IOException {
+        return Disk.durableFiles(folder.resolve("small")).getFirst();
+    }
+}
