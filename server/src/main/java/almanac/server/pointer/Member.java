@@ -232,7 +232,7 @@ final class Member implements AutoCloseable {
             }
         }
         checkCaughtUp(run);
-        run.snapshotIfDue();
+        run.snapshotIfDue(!census.others().stream().allMatch(Report::ready));
     }
 
     /** Caught up means having applied what the leader had applied one poll earlier. */

@@ -32,8 +32,12 @@ final class MemberCalls implements AutoCloseable {
 
     MemberCalls(PeerNetwork network) {
         this.network = network;
-        this.client = vertx.createHttpClient(
-                network.clientOptions(), new PoolOptions().setHttp1MaxSize(32).setMaxWaitQueueSize(256));
+        this.client = vertx.httpClientBuilder()
+                .with(network.clientOptions())
+                .with(new PoolOptions().setHttp1MaxSize(32).setMaxWaitQueueSize(256))
+                // A broken connection fails its call, which says enough.
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
     }
 
     Context context() {

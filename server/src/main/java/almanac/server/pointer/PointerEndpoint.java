@@ -52,6 +52,8 @@ final class PointerEndpoint implements AutoCloseable {
     void listen(NodeConfig node) {
         vertx.createHttpServer(network.serverOptions(node.host(), requireNonNull(node.pointerPort()))
                         .setIdleTimeout(IDLE_CONNECTION_SECONDS))
+                // Callers come and go; a broken connection is theirs to report.
+                .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
                 .requestHandler(this::admit)
                 .listen()
                 .toCompletionStage()
@@ -143,7 +145,7 @@ final class PointerEndpoint implements AutoCloseable {
         });
     }
 
-    /** One piece at a time, so that a large answer takes neither the event loop nor a copy for each reader. */
+    /** One piece a millisecond, so that a large answer takes neither the event loop nor a copy for each reader. */
     private static void sendFrom(HttpServerResponse response, byte[] bytes, int offset) {
         int length = Math.min(PIECE_BYTES, bytes.length - offset);
         Buffer piece = Buffer.buffer(length).appendBytes(bytes, offset, length);

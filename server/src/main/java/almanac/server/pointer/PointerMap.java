@@ -5,7 +5,6 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;
 import almanac.engine.port.PointerStore.Swap;
 import almanac.engine.port.PointerStore.Update;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,24 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state: the map, and a bounded ring of its latest changes. Thread-safe. */
 final class PointerMap {
-    private static final int HEAP_BYTES_PER_CHANGE = 100;
-
     /** Keys point into a dense list, so that an image is one array copy and doesn't hold up the log. */
     private final Map<String, Integer> slots = new HashMap<>();
 
     private final List<Change> entries = new ArrayList<>();
-    private final ArrayDeque<Change> ring = new ArrayDeque<>();
-    private final long ringLimitBytes;
-    private long ringBytes;
-    private long ringFloor;
+    private final ChangeRing ring;
     private volatile long revision;
     private volatile Position position;
 
     PointerMap(Image image, long ringLimitBytes) {
-        this.ringLimitBytes = ringLimitBytes;
         this.position = image.position();
         this.revision = image.map().revision();
-        this.ringFloor = revision;
+        this.ring = new ChangeRing(revision, ringLimitBytes);
         image.map().changes().forEach(this::put);
     }
 
@@ -48,7 +41,7 @@ final class PointerMap {
                 for (Update update : swap.updates()) {
                     Change change = new Change(update.key(), next, update.value());
                     put(change);
-                    remember(change);
+                    ring.add(change);
                 }
             }
         }
@@ -65,24 +58,13 @@ final class PointerMap {
         return position;
     }
 
-    /** The lowest revision from which the ring can bring a reader up to date. */
     synchronized long ringFloor() {
-        return ringFloor;
+        return ring.floor();
     }
 
     /** Null if the ring no longer reaches back that far. */
     synchronized @Nullable Changes changesAfter(long after) {
-        if (after < ringFloor) {
-            return null;
-        }
-        List<Change> newestFirst = new ArrayList<>();
-        for (Change change : ring.reversed()) {
-            if (change.generation() <= after) {
-                break;
-            }
-            newestFirst.add(change);
-        }
-        return new Changes(Math.max(after, revision), false, newestFirst.reversed());
+        return ring.after(after, revision);
     }
 
     synchronized Image image() {
@@ -121,20 +103,5 @@ final class PointerMap {
                 slots.put(last.key(), slot);
             }
         }
-    }
-
-    private void remember(Change change) {
-        ring.add(change);
-        ringBytes += heapBytes(change);
-        while (ringBytes > ringLimitBytes) {
-            Change oldest = ring.remove();
-            ringBytes -= heapBytes(oldest);
-            ringFloor = oldest.generation();
-        }
-    }
-
-    private static int heapBytes(Change change) {
-        byte[] value = change.value();
-        return HEAP_BYTES_PER_CHANGE + change.key().length() + (value == null ? 0 : value.length);
     }
 }

@@ -8,12 +8,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** The pointer role of a node: one member of the Raft group that holds the compare-and-swap map. */
 public final class PointerService implements AutoCloseable {
+    private static final String RATIS_LEVEL = "org.slf4j.simpleLogger.log.org.apache.ratis";
+    private static final Logger GRPC_LOG = Logger.getLogger("org.apache.ratis");
+
     static {
         // Ratis logs each retry to an absent peer. The member's own log and status say what matters.
-        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.ratis", "error");
+        System.getProperties().putIfAbsent(RATIS_LEVEL, "error");
+        // These two report each call that arrives while Ratis is closing as an error.
+        System.getProperties().putIfAbsent(RATIS_LEVEL + ".server.RaftServer$Division", "off");
+        System.getProperties().putIfAbsent(RATIS_LEVEL + ".server.impl.SnapshotInstallationHandler", "off");
+        GRPC_LOG.setLevel(Level.SEVERE);
     }
 
     private final Feed feed = new Feed();

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
@@ -25,6 +26,8 @@ import org.apache.ratis.util.ExitUtils;
 
 /** One life of a Ratis server, from an image and an empty log until it is closed. */
 final class RaftRun implements AutoCloseable {
+    private static final long MAX_PURGE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final RaftSettings settings;
     private final Path folder;
     private final PointerMap map;
@@ -32,6 +35,7 @@ final class RaftRun implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private long nextSnapshotAtBytes;
+    private long purgedNanos = System.nanoTime();
 
     RaftRun(ClusterConfig cluster, NodeConfig node, Path folder, Image image, long term, Runnable onChange)
             throws IOException {
@@ -90,15 +94,21 @@ final class RaftRun implements AutoCloseable {
         }
     }
 
-    /** The log is kept back to the snapshot before, so that a follower that lags a little needs no image. */
-    void snapshotIfDue() throws IOException {
+    /**
+     * The log is kept back to the snapshot before, so that a follower that lags a little needs no image. It is kept
+     * longer for a member that is catching up, whose image would otherwise be too old by the time it is installed.
+     */
+    void snapshotIfDue(boolean otherIsCatchingUp) throws IOException {
         long appliedBytes = machine.appliedBytes();
         if (appliedBytes >= nextSnapshotAtBytes) {
             long previousIndex = machine.getLatestSnapshot().getIndex();
             Image image = map.image();
             long snapshotBytes = MemberDisk.writeSnapshot(folder, image);
             machine.snapshotTaken(image.position());
-            division.getRaftLog().purge(previousIndex);
+            if (!otherIsCatchingUp || System.nanoTime() - purgedNanos > MAX_PURGE_DELAY_NANOS) {
+                division.getRaftLog().purge(previousIndex);
+                purgedNanos = System.nanoTime();
+            }
             nextSnapshotAtBytes = appliedBytes + Math.max(settings.snapshotBytes(), snapshotBytes);
         }
     }
@@ -132,7 +142,7 @@ final class RaftRun implements AutoCloseable {
     }
 
     boolean isBehindLeadersLog() {
-        return machine.isBehindLeadersLog();
+        return machine.isBehindLeadersLog() && !division.getInfo().isLeader();
     }
 
     /** Why this run can't go on, such as a full disk. */

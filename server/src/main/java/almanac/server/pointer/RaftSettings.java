@@ -31,9 +31,6 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         RaftServerConfigKeys.setStorageDir(properties, List.of(run.toFile()));
         GrpcConfigKeys.Server.setHost(properties, node.host());
         GrpcConfigKeys.Server.setPort(properties, requireNonNull(node.raftPort()));
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
         RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
         RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
 

@@ -1,36 +1,159 @@
 package almanac.server.pointer;
 
+import static almanac.server.pointer.PointerGroup.await;
 import static almanac.server.pointer.PointerGroup.swap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.PointerStore.Swap;
+import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
 import almanac.engine.port.PointerStore.SwapResult.Conflict;
+import almanac.server.net.PeerNetwork;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.GroupListRequestProto;
+import org.apache.ratis.proto.RaftProtos.GroupManagementRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.AdminProtocolServiceGrpc;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PointerServiceTest {
-    @TempDir
-    Path folder;
+    private PointerGroup group;
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3, 5})
-    void swapsSurviveTheRestartOfOneMemberAndOfAll(int members) throws IOException {
-        try (PointerGroup group = PointerGroup.started(folder, members, Map.of())) {
-            assertThat(group.store
-                            .swap(List.of(swap("a", 0, "1"), swap("a", 0, "2"), swap("a", 1, "3")))
-                            .join())
-                    .containsExactly(new Applied(1), new Conflict(1), new Applied(2));
-            group.stop(0);
-            group.startAll();
-            group.put("b", "4");
-            group.stopAll();
-            group.startAll();
-            assertThat(group.read()).isEqualTo(Map.of("a", "3", "b", "4"));
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        group = PointerGroup.started(
+                folder, 1, Map.of("pointer_snapshot_bytes", "40000", "pointer_feed_bytes", "20000"));
+    }
+
+    @AfterEach
+    void stop() {
+        group.close();
+    }
+
+    @Test
+    void concurrentCallsEachGetTheirOwnResults() {
+        List<CompletableFuture<List<SwapResult>>> calls = IntStream.range(0, 500)
+                .mapToObj(call -> group.store.swap(List.of(swap("k" + call, 0, "first"), swap("k" + call, 0, "late"))))
+                .toList();
+        PointerGroup.Mirror mirror = group.new Mirror();
+        calls.forEach(CompletableFuture::join);
+        mirror.catchUp(group.store.barrier().join());
+
+        assertThat(mirror.revision).isEqualTo(500);
+        for (int call = 0; call < calls.size(); call++) {
+            long generation = mirror.entries.get("k" + call).generation();
+            assertThat(calls.get(call).join()).containsExactly(new Applied(generation), new Conflict(generation));
         }
+        assertThat(group.store.changesAfter(0).join().complete()).isTrue();
+        assertThat(group.store.changesAfter(499).join().changes()).hasSize(1);
+        assertThat(group.store.changesAfter(777).join().revision()).isEqualTo(777);
+    }
+
+    @Test
+    void callLargerThanALogEntryAppliesInOrder() {
+        String value = "x".repeat(256 << 10);
+        List<Swap> swaps = IntStream.range(0, 70)
+                .mapToObj(last -> swap("key", last, value))
+                .toList();
+        assertThat(group.store.swap(swaps).join()).hasSize(70).endsWith(new Applied(70));
+    }
+
+    @Test
+    void logIsPurgedAndTheMapSurvivesARestart() throws IOException {
+        Path snapshot = group.files(0, "snapshot").getFirst();
+        for (int write = 0; write < 8; write++) {
+            Swap large = swap("key", write * 2L, "x".repeat(50_000));
+            group.store
+                    .swap(List.of(large, swap("key", write * 2L + 1, "write " + write)))
+                    .join();
+            long revision = write * 2L + 2;
+            await(
+                    "a snapshot is taken",
+                    () -> Image.read(Files.readAllBytes(snapshot)).map().revision() == revision);
+        }
+        await("the log is short", () -> group.files(0, "log_").size() <= 2);
+        group.stopAll();
+        group.startAll();
+        assertThat(group.read().get("key")).isEqualTo("write 7");
+        assertThat(group.files(0, "run-")).hasSize(1);
+    }
+
+    @Test
+    void resentEntryAppliesOnceAndMalformedEntryIsRefused() {
+        String uri = Wire.ENTRY + "?client=" + new UUID(1, 2) + "&call=";
+        byte[] entry = Wire.entry(List.of(Wire.swaps(List.of(swap("key", 0, "value")))));
+        try (MemberCalls calls = new MemberCalls(group.network)) {
+            assertThatThrownBy(() -> post(calls, uri + 1, new byte[] {1, 9, 9})).hasMessageContaining("400");
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(Wire.readOutcome(post(calls, uri + 2, entry)).results())
+                        .containsExactly(new Applied(1));
+            }
+        }
+    }
+
+    @Test
+    void bothPortsRefuseCallersWithoutTheSecret() {
+        long groupId;
+        try (MemberCalls stranger = new MemberCalls(new PeerNetwork("wrong"));
+                MemberCalls node = new MemberCalls(group.network)) {
+            assertThatThrownBy(() -> post(stranger, Wire.IMAGE, MemberCalls.EMPTY))
+                    .hasMessageContaining("401");
+            groupId = Report.read(post(node, Wire.REPORT, MemberCalls.EMPTY))
+                    .position()
+                    .groupId();
+        }
+        ManagedChannel channel = NettyChannelBuilder.forAddress(
+                        "127.0.0.1", group.node(0).raftPort())
+                .proxyDetector(_ -> null)
+                .usePlaintext()
+                .build();
+        try {
+            var raft = RaftServerProtocolServiceGrpc.newBlockingStub(channel);
+            var admin = AdminProtocolServiceGrpc.newBlockingStub(channel);
+            assertThat(raft.requestVote(vote(group.cluster.secret(), groupId)).getTerm())
+                    .isPositive();
+            assertThatThrownBy(() -> raft.requestVote(vote("wrong", groupId))).hasMessage("PERMISSION_DENIED");
+            assertThatThrownBy(() -> admin.groupList(GroupListRequestProto.getDefaultInstance()))
+                    .hasMessage("PERMISSION_DENIED");
+            assertThatThrownBy(() -> admin.groupManagement(GroupManagementRequestProto.getDefaultInstance()))
+                    .hasMessage("PERMISSION_DENIED");
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    private byte[] post(MemberCalls calls, String uri, byte[] body) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        calls.context()
+                .runOnContext(_ -> calls.post(group.node(0), uri, body, 60_000)
+                        .onComplete(answer::complete, answer::completeExceptionally));
+        return answer.join();
+    }
+
+    private static RequestVoteRequestProto vote(String secret, long groupId) {
+        return RequestVoteRequestProto.newBuilder()
+                .setPreVote(true)
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(ByteString.copyFromUtf8("p0"))
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder()
+                                .setId(new RaftGate(secret, groupId).group().toByteString())))
+                .build();
     }
 }

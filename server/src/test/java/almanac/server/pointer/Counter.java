@@ -1,0 +1,90 @@
+package almanac.server.pointer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.SwapResult;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * Clients that race to raise one counter by read and swap, and check that its history is linearizable: no value is won
+ * twice, and no read returns less than was acknowledged or read before it began. Nothing else may write to the group,
+ * so the counter must also equal its generation.
+ */
+final class Counter implements AutoCloseable {
+    private final PointerGroup group;
+    private final AtomicLong highestSeen = new AtomicLong();
+    private final AtomicLong acknowledged = new AtomicLong();
+    private final Set<Long> won = ConcurrentHashMap.newKeySet();
+    private final Queue<Throwable> violations = new ConcurrentLinkedQueue<>();
+    private final List<Thread> clients;
+    private volatile boolean closed;
+
+    Counter(PointerGroup group, int clients) {
+        this.group = group;
+        this.clients = Stream.generate(() -> Thread.ofPlatform()
+                        .daemon()
+                        .uncaughtExceptionHandler((_, violation) -> violations.add(violation))
+                        .start(this::race))
+                .limit(clients)
+                .toList();
+    }
+
+    void awaitIncrements(int count) {
+        long target = acknowledged.get() + count;
+        PointerGroup.await("the counter rises", () -> acknowledged.get() >= target || !violations.isEmpty());
+        assertThat(violations).isEmpty();
+    }
+
+    private void race() {
+        PointerGroup.Mirror mirror = group.new Mirror();
+        while (!closed) {
+            try {
+                increment(mirror);
+            } catch (CompletionException unavailable) {
+                assertThat(unavailable).hasMessageContaining("unavailable");
+            }
+        }
+    }
+
+    private void increment(PointerGroup.Mirror mirror) {
+        long floor = highestSeen.get();
+        long barrier = group.store.barrier().join();
+        assertThat(barrier).as("a barrier's revision").isGreaterThanOrEqualTo(floor);
+        mirror.catchUp(barrier);
+        Change read = mirror.entries.get("counter");
+        long value = read == null ? 0 : Long.parseLong(new String(read.value(), StandardCharsets.UTF_8));
+        assertThat(value).as("the counter").isGreaterThanOrEqualTo(floor).isEqualTo(mirror.revision);
+        highestSeen.accumulateAndGet(value, Math::max);
+
+        SwapResult result = group.store
+                .swap(List.of(PointerGroup.swap("counter", value, Long.toString(value + 1))))
+                .join()
+                .getFirst();
+        if (result instanceof SwapResult.Applied(long revision)) {
+            assertThat(revision).isEqualTo(value + 1);
+            assertThat(won.add(revision)).as("%d is won once", revision).isTrue();
+            highestSeen.accumulateAndGet(revision, Math::max);
+            acknowledged.incrementAndGet();
+        } else if (result instanceof SwapResult.Conflict(long revision)) {
+            assertThat(revision).as("a conflict's revision").isGreaterThan(value);
+        }
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        closed = true;
+        for (Thread client : clients) {
+            client.join();
+        }
+        assertThat(violations).isEmpty();
+    }
+}

@@ -1,0 +1,51 @@
+package almanac.server.pointer;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberDiskTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void tornTailKeepsWhatPrecedesItAndOtherDamageCountsAsEmpty() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
+            group.put("first", "first value");
+            group.put("second", "second value");
+            group.stopAll();
+            MemberDisk disk = new MemberDisk(group.folder(0).resolve("pointer"));
+            Path log = group.files(0, "log_inprogress").getFirst();
+            Path snapshot = group.files(0, "snapshot").getFirst();
+
+            Path halfInstalled = Files.createDirectory(group.folder(0).resolve("pointer/run-99"));
+            Files.writeString(halfInstalled.resolve("snapshot.new"), "cut short");
+            assertThat(revision(disk)).contains(2L);
+
+            Files.writeString(
+                    log, Files.readString(log, ISO_8859_1).replace("second value", "second walue"), ISO_8859_1);
+            assertThat(revision(disk)).contains(1L);
+
+            Path closed = Files.move(log, log.resolveSibling("log_2-4"));
+            assertThat(revision(disk)).isEmpty();
+
+            Files.delete(closed);
+            assertThat(revision(disk)).contains(0L);
+            byte[] bytes = Files.readAllBytes(snapshot);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(snapshot, bytes);
+            assertThat(revision(disk)).isEmpty();
+        }
+    }
+
+    private static Optional<Long> revision(MemberDisk disk) throws IOException {
+        return disk.load().map(image -> image.map().revision());
+    }
+}

@@ -1,0 +1,77 @@
+package almanac.server.pointer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.PointerStore.Condition;
+import almanac.engine.port.PointerStore.Swap;
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.port.PointerStore.Update;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class PointerMapTest {
+    private static final byte[] VALUE = new byte[20_000];
+
+    private final Random random = new Random(7);
+    private final Map<String, Long> model = new HashMap<>();
+    /** The model's generations at each revision. */
+    private final List<Map<String, Long>> history = new ArrayList<>(List.of(Map.of()));
+
+    @Test
+    void swapsAndEveryFeedAnswerMatchAPlainMap() {
+        PointerMap map = new PointerMap(new Image(Position.FORMATTED, new Changes(0, true, List.of())), 4 << 20);
+        int partialAnswers = 0;
+        int resyncs = 0;
+        for (int index = 2; index < 2000; index++) {
+            Swap swap = randomSwap();
+            List<Swap> decoded = Wire.readEntry(Wire.entry(List.of(Wire.swaps(List.of(swap)))));
+            assertThat(Wire.readOutcome(map.apply(1, index, decoded)).results()).containsExactly(applyToModel(swap));
+
+            int after = Math.max(0, history.size() - 1 - random.nextInt(200));
+            Changes changes = map.changesAfter(after);
+            Map<String, Long> mirror = new HashMap<>(history.get(after));
+            if (changes == null) {
+                resyncs++;
+                mirror.clear();
+                changes = Image.read(map.image().toBytes()).map();
+            }
+            for (Change change : changes.changes()) {
+                mirror.compute(change.key(), (_, _) -> change.value() == null ? null : change.generation());
+            }
+            assertThat(mirror).isEqualTo(history.get((int) changes.revision()));
+            partialAnswers += changes.revision() < map.revision() ? 1 : 0;
+        }
+        assertThat(partialAnswers).isPositive();
+        assertThat(resyncs).isPositive();
+    }
+
+    private Swap randomSwap() {
+        List<Condition> conditions = new ArrayList<>();
+        List<Update> updates = new ArrayList<>();
+        for (int count = random.nextInt(3); count > 0; count--) {
+            String key = "k" + random.nextInt(20);
+            conditions.add(new Condition(key, random.nextInt(5) == 0 ? 0 : model.getOrDefault(key, 0L)));
+        }
+        for (int count = random.nextInt(6); count > 0; count--) {
+            updates.add(new Update("k" + random.nextInt(20), random.nextInt(4) == 0 ? null : VALUE));
+        }
+        return new Swap(conditions, updates);
+    }
+
+    private SwapResult applyToModel(Swap swap) {
+        long next = history.size();
+        if (swap.conditions().stream()
+                .anyMatch(wanted -> wanted.generation() != model.getOrDefault(wanted.key(), 0L))) {
+            return new SwapResult.Conflict(next - 1);
+        }
+        swap.updates().forEach(update -> model.compute(update.key(), (_, _) -> update.value() == null ? null : next));
+        history.add(Map.copyOf(model));
+        return new SwapResult.Applied(next);
+    }
+}

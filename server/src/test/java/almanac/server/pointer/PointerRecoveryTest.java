@@ -1,0 +1,115 @@
+package almanac.server.pointer;
+
+import static almanac.server.pointer.PointerGroup.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.port.PointerStore.SwapResult.Applied;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PointerRecoveryTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void forgetfulMemberAndStaleMemberWaitForTheOneThatHoldsTheSwap() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("key", "old");
+            group.saveDisk(1);
+            group.stop(0);
+            group.put("key", "new");
+            group.stop(1, 2);
+            group.rollBack(1);
+
+            group.start(0, 1);
+            assertThatThrownBy(group.store.barrier()::join).hasMessageContaining("unavailable");
+            group.awaitRole(0, "waiting");
+            group.awaitRole(1, "waiting");
+            assertThat(group.service(0).status()).containsEntry("absent", List.of("p2"));
+
+            group.startAll();
+            assertThat(group.read()).isEqualTo(Map.of("key", "new"));
+        }
+    }
+
+    @Test
+    void restartBesideALostMemberNeedsTheOverride() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            await("it is safe to stop", () ->
+                    (boolean) group.service(1).status().get("safe_to_stop"));
+            group.stop(2);
+            await("it is unsafe to stop", () ->
+                    !(boolean) group.service(1).status().get("safe_to_stop"));
+            group.put("key", "kept");
+            long revision = group.store.barrier().join();
+            group.stop(1);
+
+            PointerService.force(group.cluster, group.node(1));
+            group.start(1);
+            group.awaitReady();
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
+            assertThat(group.store.changesAfter(revision).join().complete()).isTrue();
+            assertThat(group.files(1, "force")).isEmpty();
+
+            group.put("later", "kept");
+            group.stopAll();
+            group.startAll();
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
+    @Test
+    void fiveMembersRestartOneBesideALostOneAndSurviveTwoBadDisks() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 5, Map.of())) {
+            group.put("key", "kept");
+            group.stop(0, 1);
+            group.wipe(0);
+            group.start(0);
+            group.awaitReady();
+
+            group.put("later", "kept");
+            group.stopAll();
+            group.wipe(0);
+            Files.writeString(group.files(2, "snapshot").getFirst(), "damaged");
+            group.startAll();
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
+    @Test
+    void singleMemberKeepsItsBackupAndItsSwapsButNeverFormatsItself() throws IOException {
+        try (PointerGroup group = new PointerGroup(folder, 1, Map.of())) {
+            Changes backup = new Changes(90, true, List.of(new Change("key", 70, "saved".getBytes(UTF_8))));
+            PointerService.format(group.cluster, group.node(0), backup);
+            group.startAll();
+            assertThat(group.read()).isEqualTo(Map.of("key", "saved"));
+            assertThat(group.store
+                            .swap(List.of(PointerGroup.swap("key", 70, "new")))
+                            .join())
+                    .containsExactly(new Applied(91));
+
+            group.stopAll();
+            assertThatThrownBy(() -> PointerService.format(group.cluster, group.node(0)))
+                    .hasMessageContaining("already holds data");
+            group.startAll();
+            assertThat(group.read()).isEqualTo(Map.of("key", "new"));
+
+            group.stopAll();
+            group.wipe(0);
+            group.start(0);
+            await(
+                    "it asks for a backup",
+                    () -> group.service(0).status().get("note").toString().contains("backup"));
+            assertThat(group.service(0).isReady()).isFalse();
+        }
+    }
+}
