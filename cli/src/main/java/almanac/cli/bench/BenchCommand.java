@@ -3,5 +3,9 @@ package almanac.cli.bench;
 import picocli.CommandLine.Command;
 
 /** The root of {@code almanac bench}. */
-@Command(name = "bench", description = "Time a cluster under load, checking every answer.")
+@Command(
+        name = "bench",
+        mixinStandardHelpOptions = true,
+        description = "Time a cluster under load, checking every answer.",
+        subcommands = {ReplaceBenchmark.class})
 public final class BenchCommand {}

@@ -1,0 +1,226 @@
+package almanac.cli.bench;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster, its model, and the steps that benchmarks are made of: set up, upload, verify. The steps block. */
+final class Run {
+    private static final int CONCURRENCY = 256;
+    private static final int VERIFIED_KEYS_PER_LOOKUP = 500;
+    private static final int SAMPLE_OF_OTHER_TABLES = 5;
+    private static final int SMALL_UPLOAD_TIMEOUT_SECONDS = 120;
+
+    /** One upload's timeline in seconds from its first byte, and its reply. */
+    record Replace(double sent, double acknowledged, double live, long bytes, JsonNode reply, Usage.Cpu cpu) {}
+
+    final ClusterConfig cluster;
+    final Dataset dataset;
+    final Model model;
+    final Placement placement;
+    final EventLoops loops;
+    final Usage usage;
+    final DataOptions data;
+
+    private final String token;
+    private final HttpNodes committers;
+    private final HttpNodes builders;
+    private final HttpNodes bulkControl;
+    private final List<HttpNode> senders;
+    private final List<Reader> readers = new ArrayList<>();
+    private final Reader verifier;
+    private final Path csvFolder;
+
+    Run(ClusterConfig cluster, Dataset.Shape shape, DataOptions data, EventLoops loops, Path csvFolder) {
+        this.cluster = cluster;
+        this.data = data;
+        this.loops = loops;
+        this.csvFolder = csvFolder;
+        dataset = new Dataset(data.seed, "bench" + UUID.randomUUID().toString().substring(0, 6), shape);
+        model = new Model(dataset, Placement.servingIds(cluster));
+        usage = new Usage(cluster);
+        token = cluster.adminToken();
+        EventLoop control = loops.create("control");
+        committers = nodes(control, Role.COMMIT, "control");
+        builders = nodes(control, Role.BUILD, "upload");
+        var builder = cluster.with(Role.BUILD).getFirst();
+        bulkControl = new HttpNodes(control, List.of(builder), token, model.findings, "upload");
+        senders = IntStream.range(0, Math.clamp(data.parts, 1, data.uploadConnections))
+                .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), token))
+                .toList();
+        placement = new Placement(dataset, cluster, committers);
+        verifier = reader(loops.create("verify"), Reader.Protocol.RESP, 8);
+    }
+
+    HttpNodes nodes(EventLoop loop, Role role, String purpose) {
+        return new HttpNodes(loop, cluster.with(role), token, model.findings, purpose);
+    }
+
+    Reader reader(EventLoop loop, Reader.Protocol protocol, int connections) {
+        Reader reader = new Reader(loop, cluster.with(Role.SERVE), token, model, protocol, connections);
+        readers.add(reader);
+        return reader;
+    }
+
+    void createTenants() throws InterruptedException {
+        Parallel.forEach(
+                dataset.tenantCount(),
+                CONCURRENCY,
+                tenant -> committers.call(
+                        Request.json(HttpMethod.PUT, "/v1/tenants/" + dataset.tenantName(tenant), null, "")));
+    }
+
+    /** Makes all tables from their first files, and waits until they are live. With 0 copies the cluster chooses. */
+    void createTables(int copies) throws IOException, InterruptedException {
+        Parallel.forEach(dataset.tableCount() - 1, CONCURRENCY, number -> {
+            int table = dataset.tableCount() - 1 - number;
+            upload(table, new CsvFile(dataset, table, 0).bytes());
+        });
+        writeHotFile(0);
+        uploadHotTable(0);
+        if (copies > 0) {
+            String setting = "{\"copies\":" + copies + "}";
+            Parallel.forEach(
+                    dataset.tableCount(),
+                    CONCURRENCY,
+                    table -> committers.call(Request.json(HttpMethod.PATCH, dataset.path(table), null, setting)));
+        }
+        placement.refresh(copies);
+        Parallel.forEach(dataset.tableCount(), CONCURRENCY, this::awaitLive);
+    }
+
+    void writeHotFile(int file) throws IOException, InterruptedException {
+        new CsvFile(dataset, Dataset.HOT, file).write(hotFile(file));
+    }
+
+    void deleteHotFile(int file) throws IOException {
+        Files.delete(hotFile(file));
+    }
+
+    /** Uploads the hot table's next file, which must have been written, and waits until every copy answers from it. */
+    Replace replaceHotTable() throws IOException, InterruptedException {
+        boolean isNew = model.table(Dataset.HOT).latest() == 0;
+        Usage.Cpu before = usage.cpu();
+        Uploaded uploaded = uploadHotTable(data.paceSeconds);
+        long acknowledgedNanos = System.nanoTime();
+        if (isNew) {
+            placement.refresh(1);
+        }
+        check(Dataset.HOT, new int[] {0}, uploaded.reply().path("version").asLong());
+        long liveNanos = System.nanoTime();
+        long startNanos = uploaded.upload().startNanos();
+        CsvFile csv = new CsvFile(dataset, Dataset.HOT, 0);
+        return new Replace(
+                (uploaded.upload().lastByteNanos() - startNanos) / 1e9,
+                (acknowledgedNanos - startNanos) / 1e9,
+                (liveNanos - startNanos) / 1e9,
+                csv.offset(csv.rows()),
+                uploaded.reply(),
+                usage.cpu().since(before));
+    }
+
+    private record Uploaded(BulkUpload upload, JsonNode reply) {}
+
+    private Uploaded uploadHotTable(int paceSeconds) throws InterruptedException {
+        TableModel table = model.table(Dataset.HOT);
+        CsvFile csv = new CsvFile(dataset, Dataset.HOT, table.nextFile());
+        String key = UUID.randomUUID().toString();
+        table.uploadOpened();
+        BulkUpload upload = new BulkUpload(csv, hotFile(csv.file()), senders, model.findings, paceSeconds);
+        Reply reply = data.parts == 0 ? upload.inOneRequest(key) : upload.inParts(key, data.parts, bulkControl);
+        return new Uploaded(upload, committed(Dataset.HOT, reply));
+    }
+
+    /** Uploads the table's next file from memory. */
+    void upload(int table, byte[] csv) {
+        model.table(table).uploadOpened();
+        committed(
+                table,
+                builders.call(new Request(
+                        HttpMethod.POST,
+                        dataset.path(table) + "/replace",
+                        UUID.randomUUID().toString(),
+                        Request.CSV,
+                        csv,
+                        SMALL_UPLOAD_TIMEOUT_SECONDS)));
+    }
+
+    private JsonNode committed(int table, Reply reply) {
+        JsonNode result = reply.json();
+        if (result.path("rows").asLong(-1) != dataset.rows(table)) {
+            model.findings.violation(() -> "an upload of %d rows to %s was answered with %s"
+                    .formatted(dataset.rows(table), dataset.name(table), reply.text()));
+        }
+        model.table(table)
+                .uploadCommitted(
+                        result.path("base").asLong(-1), result.path("version").asLong(-1));
+        return result;
+    }
+
+    /** Waits until every copy has all that was acknowledged. */
+    void awaitLive(int table) {
+        check(table, new int[] {0}, model.table(table).latest());
+    }
+
+    /**
+     * Checks every edited key, a few more of each table, and {@code sample} of the replaced ones, on every copy. Call it
+     * once all writes have ended. Returns how many answers it checked.
+     */
+    long verify(int sample) throws InterruptedException {
+        long before = model.findings.checkedKeys();
+        placement.refresh(1);
+        int replacedSample = Math.ceilDiv(sample, dataset.shape().replacedTables());
+        Parallel.forEach(dataset.tableCount(), CONCURRENCY, table -> {
+            TableModel expected = model.table(table);
+            expected.checkVersionsAreExplained();
+            IntStream random = new SplittableRandom(data.seed + table)
+                    .ints(
+                            dataset.isReplaced(table) ? replacedSample : SAMPLE_OF_OTHER_TABLES,
+                            0,
+                            dataset.keyLimit(table) + 1);
+            int[] keys = IntStream.concat(Arrays.stream(expected.editedKeys()), random)
+                    .toArray();
+            for (int from = 0; from < keys.length; from += VERIFIED_KEYS_PER_LOOKUP) {
+                int to = Math.min(keys.length, from + VERIFIED_KEYS_PER_LOOKUP);
+                check(table, Arrays.copyOfRange(keys, from, to), expected.latest());
+            }
+        });
+        readers.forEach(Reader::finish);
+        return model.findings.checkedKeys() - before;
+    }
+
+    void dropHotTable() {
+        committers.call(Request.json(
+                HttpMethod.DELETE, dataset.path(Dataset.HOT), UUID.randomUUID().toString(), ""));
+    }
+
+    private void check(int table, int[] keys, long version) {
+        CompletableFuture<Optional<String>> failure = new CompletableFuture<>();
+        verifier.loop.execute(() -> verifier.sendToAll(
+                table,
+                placement.copiesOf(table),
+                keys,
+                version,
+                error -> failure.complete(Optional.ofNullable(error))));
+        failure.join().ifPresent(error -> {
+            throw new BenchException("version " + version + " can't be read: " + error);
+        });
+    }
+
+    private Path hotFile(int file) {
+        return csvFolder.resolve(file + ".csv");
+    }
+}

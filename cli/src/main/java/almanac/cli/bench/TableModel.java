@@ -1,0 +1,250 @@
+package almanac.cli.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.cli.bench.KeyHistory.Edit;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a table must hold at each version, worked out from the acknowledgements alone by the rules of the public
+ * contract. Writers take the lock; {@link #expected} takes none.
+ */
+final class TableModel {
+    /** The row depends on a write whose acknowledgement is still on its way. Ask again later. */
+    static final long UNDECIDED = -3;
+
+    /** The version is older than anything that the model still knows of that key. */
+    static final long FORGOTTEN = -4;
+
+    /** An edit is kept for at least this long after it was overwritten, for the sake of copies that lag. */
+    static final int MEMORY_SECONDS = 60;
+
+    private static final long NO_UPLOAD = Long.MAX_VALUE;
+
+    private record Upload(int file, long base, long version) {}
+
+    private final Dataset dataset;
+    private final int table;
+    private final Findings findings;
+    private final Map<Integer, KeyHistory> edited = new ConcurrentHashMap<>();
+    private final Set<Long> acknowledgedAhead = new HashSet<>();
+    private volatile Upload[] uploads = {};
+
+    /** Each version up to this one has been acknowledged. Versions rise by one, so no upload can hide among them. */
+    private volatile long explained;
+
+    private volatile long latest;
+    private long uploadOpenedAt = NO_UPLOAD;
+
+    TableModel(Dataset dataset, int table, Findings findings) {
+        this.dataset = dataset;
+        this.table = table;
+        this.findings = findings;
+    }
+
+    /** The highest version acknowledged. */
+    long latest() {
+        return latest;
+    }
+
+    int nextFile() {
+        return uploads.length % 2;
+    }
+
+    int[] editedKeys() {
+        return edited.keySet().stream().mapToInt(Integer::intValue).toArray();
+    }
+
+    synchronized void uploadOpened() {
+        uploadOpenedAt = latest;
+    }
+
+    synchronized void uploadCommitted(long base, long version) {
+        if (base < uploadOpenedAt || version <= base || version <= explained || acknowledgedAhead.contains(version)) {
+            violation("an upload opened at version %d got base %d and version %d"
+                    .formatted(uploadOpenedAt, base, version));
+        }
+        Upload[] longer = Arrays.copyOf(uploads, uploads.length + 1);
+        longer[uploads.length] = new Upload(nextFile(), base, version);
+        uploads = longer;
+        if (longer.length == 1) {
+            explained = version;
+        }
+        uploadOpenedAt = NO_UPLOAD;
+        acknowledge(version);
+    }
+
+    /** Call it before sending an edit. Returns false, and the edit must not be sent, if the key has one in flight. */
+    synchronized boolean editSent(int key) {
+        KeyHistory history = edited.computeIfAbsent(key, _ -> new KeyHistory());
+        if (history.inFlightAfter != KeyHistory.NONE_IN_FLIGHT) {
+            return false;
+        }
+        history.inFlightAfter = latest;
+        return true;
+    }
+
+    /** Whether the key, which has an edit in flight, had a row when that was sent, as far as is known. */
+    boolean seemsPresent(int key) {
+        KeyHistory history = requireNonNull(edited.get(key));
+        return rowAt(key, history.newest, history.inFlightAfter) >= 0;
+    }
+
+    /** {@code row} is {@link Row#ABSENT} for a delete; {@code mask} is {@link KeyHistory#WHOLE_ROW} but for a patch. */
+    synchronized void editCommitted(int key, long row, long mask, long version, int second) {
+        KeyHistory history = requireNonNull(edited.get(key));
+        if (version <= history.inFlightAfter) {
+            violation("an edit sent after version %d got version %d".formatted(history.inFlightAfter, version));
+        }
+        history.newest = new Edit(version, row, mask, second, false, history.newest);
+        history.inFlightAfter = KeyHistory.NONE_IN_FLIGHT;
+        acknowledge(version);
+        if (--history.editsUntilTrim == 0) {
+            trim(key, history, second);
+        }
+    }
+
+    /** A patch of a row that {@link #seemsPresent} may find none, but only if an upload has just removed it. */
+    synchronized void editRefused(int key, boolean rowNotFound) {
+        KeyHistory history = requireNonNull(edited.get(key));
+        if (rowNotFound && uploadOpenedAt == NO_UPLOAD && rowAt(key, history.newest, latest) >= 0) {
+            violation("a patch found no row %d at version %d".formatted(dataset.sku(key), latest));
+        }
+        history.inFlightAfter = KeyHistory.NONE_IN_FLIGHT;
+    }
+
+    /** Call it once all writes have ended: a version that nobody was told of is a write that was applied twice. */
+    synchronized void checkVersionsAreExplained() {
+        if (explained != latest) {
+            violation("no write was acknowledged at version %d, though one was at %d".formatted(explained + 1, latest));
+        }
+    }
+
+    /** The key's row at a version that a copy has answered with, or {@link #UNDECIDED} or {@link #FORGOTTEN}. */
+    long expected(int key, long version) {
+        if (version > explained) {
+            return UNDECIDED;
+        }
+        KeyHistory history = edited.get(key);
+        if (history == null) {
+            int upload = uploadAt(version);
+            return upload < 0 ? FORGOTTEN : dataset.fileRow(table, key, uploads[upload].file());
+        }
+        return version > history.inFlightAfter ? UNDECIDED : rowAt(key, history.newest, version);
+    }
+
+    private long rowAt(int key, @Nullable Edit from, long version) {
+        Edit edit = from;
+        while (edit != null && edit.version > version) {
+            if (edit.summary) {
+                return FORGOTTEN;
+            }
+            edit = edit.previous;
+        }
+        int upload = uploadAt(version);
+        if (upload < 0) {
+            return FORGOTTEN;
+        }
+        if (edit == null) {
+            return dataset.fileRow(table, key, uploads[upload].file());
+        }
+        if (edit.version <= uploads[upload].version()) {
+            return afterUpload(key, edit, upload);
+        }
+        if (edit.mask == KeyHistory.WHOLE_ROW) {
+            return edit.row;
+        }
+        long before = rowAt(key, edit.previous, edit.version - 1);
+        return before < 0 ? before : Row.with(before, edit.mask, edit.row);
+    }
+
+    /** The row that an upload leaves, given the edits before its commit. Those after its base are applied last. */
+    private long afterUpload(int key, @Nullable Edit edit, int upload) {
+        if (edit == null || edit.version <= uploads[upload].base()) {
+            return byDefaultRule(
+                    dataset.fileRow(table, key, uploads[upload - 1].file()),
+                    dataset.fileRow(table, key, uploads[upload].file()),
+                    rowAt(key, edit, uploads[upload].base()));
+        }
+        if (edit.mask == KeyHistory.WHOLE_ROW) {
+            return edit.row;
+        }
+        long under = afterUpload(key, edit.previous, upload);
+        if (under == Row.ABSENT) {
+            return rowAt(key, edit, edit.version);
+        }
+        return under < 0 ? under : Row.with(under, edit.mask, edit.row);
+    }
+
+    /** An upload changes only what its file changed since the previous file. */
+    private static long byDefaultRule(long oldRow, long newRow, long now) {
+        if (newRow == oldRow || now == FORGOTTEN) {
+            return now;
+        }
+        boolean allPresent = oldRow != Row.ABSENT && newRow != Row.ABSENT && now != Row.ABSENT;
+        return allPresent ? Row.with(now, Row.differences(oldRow, newRow), newRow) : newRow;
+    }
+
+    private int uploadAt(long version) {
+        Upload[] all = uploads;
+        int upload = all.length - 1;
+        while (upload >= 0 && all[upload].version() > version) {
+            upload--;
+        }
+        return upload;
+    }
+
+    private void acknowledge(long version) {
+        latest = Math.max(latest, version);
+        if (version > explained + 1) {
+            acknowledgedAhead.add(version);
+        } else if (version == explained + 1) {
+            long reached = version;
+            while (!acknowledgedAhead.isEmpty() && acknowledgedAhead.remove(reached + 1)) {
+                reached++;
+            }
+            explained = reached;
+        }
+    }
+
+    /** Sums up the old edits in one. The next look comes when the list has doubled, so an edit costs constant time. */
+    private void trim(int key, KeyHistory history, int second) {
+        Edit newer = requireNonNull(history.newest);
+        int kept = 1;
+        for (Edit edit = newer.previous; edit != null; newer = edit, edit = edit.previous, kept++) {
+            if (second - edit.second > MEMORY_SECONDS && isSettled(edit.version)) {
+                long row = rowAt(key, edit, edit.version);
+                newer.previous = new Edit(edit.version, row, KeyHistory.WHOLE_ROW, edit.second, true, null);
+                break;
+            }
+        }
+        history.editsUntilTrim = kept;
+    }
+
+    /** Whether no upload, past or to come, needs to look below this version to find a row at or above it. */
+    private boolean isSettled(long version) {
+        int next = uploadAt(version) + 1;
+        return version <= Math.min(explained, uploadOpenedAt)
+                && (next == uploads.length || version <= uploads[next].base());
+    }
+
+    /** How many edits are remembered. */
+    synchronized long size() {
+        long size = 0;
+        for (KeyHistory history : edited.values()) {
+            for (Edit edit = history.newest; edit != null; edit = edit.previous) {
+                size++;
+            }
+        }
+        return size;
+    }
+
+    private void violation(String description) {
+        findings.violation(() -> dataset.name(table) + ": " + description);
+    }
+}
