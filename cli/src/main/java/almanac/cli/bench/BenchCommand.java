@@ -7,5 +7,13 @@ import picocli.CommandLine.Command;
         name = "bench",
         mixinStandardHelpOptions = true,
         description = "Time a cluster under load, checking every answer.",
-        subcommands = {ReplaceBenchmark.class})
+        subcommands = {
+            ReplaceBenchmark.class,
+            SoakBenchmark.class,
+            LoadBenchmark.class,
+            LookupsBenchmark.class,
+            EditsBenchmark.class,
+            StormBenchmark.class,
+            CsvCommand.class
+        })
 public final class BenchCommand {}

@@ -21,7 +21,11 @@ final class Dataset {
     /** The most keys of an ordinary table that edits fall on, which bounds the model. */
     private static final int EDITED_KEYS = 1000;
 
-    record Shape(int tenants, int tables, int replacedTables, int replacedRows, int wideColumns, long otherRows) {}
+    record Shape(int tenants, int tables, int replacedTables, int replacedRows, int wideColumns, long otherRows) {
+        static Shape oneTable(int rows, int wideColumns) {
+            return new Shape(1, 1, 1, rows, wideColumns, 0);
+        }
+    }
 
     private final long seed;
     private final long firstSku;

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Prints a run as it goes. Figures for scripts are held back, and end it as {@code name=value} lines. */
 final class Report {
@@ -67,13 +66,11 @@ final class Report {
             if (all.count() == 0) {
                 continue;
             }
-            int worst = IntStream.range(0, windows.size())
-                    .reduce((a, b) -> windows.get(b).of(series).p99()
-                                    > windows.get(a).of(series).p99()
-                            ? b
-                            : a)
-                    .orElseThrow();
-            double worstP99 = windows.get(worst).of(series).p99();
+            double worstP99 = timings.worstP99(series);
+            int worst = windows.stream()
+                    .map(window -> window.of(series).p99())
+                    .toList()
+                    .indexOf(worstP99);
             out.println(format(
                     "%-29s %,11d %8.2f %8.2f %8.2f %9.2f  %8.2f (%d of %d)",
                     series.label,

@@ -99,7 +99,10 @@ final class Run {
                     table -> committers.call(Request.json(HttpMethod.PATCH, dataset.path(table), null, setting)));
         }
         placement.refresh(copies);
-        Parallel.forEach(dataset.tableCount(), CONCURRENCY, this::awaitLive);
+        Parallel.forEach(
+                dataset.tableCount(),
+                CONCURRENCY,
+                table -> awaitLive(table, model.table(table).latest()));
     }
 
     void writeHotFile(int file) throws IOException, InterruptedException {
@@ -119,7 +122,7 @@ final class Run {
         if (isNew) {
             placement.refresh(1);
         }
-        check(Dataset.HOT, new int[] {0}, uploaded.reply().path("version").asLong());
+        awaitLive(Dataset.HOT, uploaded.reply().path("version").asLong());
         long liveNanos = System.nanoTime();
         long startNanos = uploaded.upload().startNanos();
         CsvFile csv = new CsvFile(dataset, Dataset.HOT, 0);
@@ -144,18 +147,20 @@ final class Run {
         return new Uploaded(upload, committed(Dataset.HOT, reply));
     }
 
-    /** Uploads the table's next file from memory. */
-    void upload(int table, byte[] csv) {
+    /** Uploads the table's next file from memory, and returns its version. */
+    long upload(int table, byte[] csv) {
         model.table(table).uploadOpened();
-        committed(
-                table,
-                builders.call(new Request(
-                        HttpMethod.POST,
-                        dataset.path(table) + "/replace",
-                        UUID.randomUUID().toString(),
-                        Request.CSV,
-                        csv,
-                        SMALL_UPLOAD_TIMEOUT_SECONDS)));
+        return committed(
+                        table,
+                        builders.call(new Request(
+                                HttpMethod.POST,
+                                dataset.path(table) + "/replace",
+                                UUID.randomUUID().toString(),
+                                Request.CSV,
+                                csv,
+                                SMALL_UPLOAD_TIMEOUT_SECONDS)))
+                .path("version")
+                .asLong();
     }
 
     private JsonNode committed(int table, Reply reply) {
@@ -170,9 +175,9 @@ final class Run {
         return result;
     }
 
-    /** Waits until every copy has all that was acknowledged. */
-    void awaitLive(int table) {
-        check(table, new int[] {0}, model.table(table).latest());
+    /** Waits until every copy answers at that version or a later one. */
+    void awaitLive(int table, long version) {
+        check(table, new int[] {0}, version);
     }
 
     /**

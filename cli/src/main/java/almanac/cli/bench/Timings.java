@@ -88,6 +88,13 @@ final class Timings {
         return Summary.of(totals[series.ordinal()]);
     }
 
+    double worstP99(Series series) {
+        return windows().stream()
+                .mapToDouble(window -> window.of(series).p99())
+                .max()
+                .orElse(0);
+    }
+
     double keysPerSecond() {
         return windows().stream().mapToLong(Window::keys).sum() / seconds();
     }
@@ -102,6 +109,6 @@ final class Timings {
 
     static double median(DoubleStream values) {
         double[] sorted = values.sorted().toArray();
-        return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        return sorted.length == 0 ? Double.NaN : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
     }
 }

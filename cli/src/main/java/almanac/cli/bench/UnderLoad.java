@@ -36,7 +36,7 @@ abstract class UnderLoad extends Benchmark {
     /** Runs on a thread of its own while the windows are measured. */
     void work(Run run, Timings timings, Report report) throws IOException, InterruptedException {}
 
-    void windowEnded(Run run, Timings.Window window) throws IOException {}
+    void windowEnded(Timings.Window window) throws IOException {}
 
     /** Adds the benchmark's own results, the headline last. */
     abstract void conclude(Timings timings, Report report) throws IOException;
@@ -62,7 +62,7 @@ abstract class UnderLoad extends Benchmark {
         } finally {
             traffic.stop();
         }
-        windowEnded(run, timings.endWindow());
+        windowEnded(timings.endWindow());
         reportTraffic(run, timings, run.usage.cpu().since(before), report);
 
         report.line("verified", "%,d answers from the copies at their latest versions", run.verify(load.sample));
@@ -108,7 +108,7 @@ abstract class UnderLoad extends Benchmark {
             if (hasSucceeded(working) && second >= load.durationSeconds) {
                 return;
             }
-            windowEnded(run, timings.endWindow());
+            windowEnded(timings.endWindow());
         }
     }
 

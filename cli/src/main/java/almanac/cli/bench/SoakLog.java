@@ -1,0 +1,110 @@
+package almanac.cli.bench;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import almanac.cli.bench.Curve.Kind;
+import almanac.server.config.NodeConfig;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** A soak's samples: the latencies, and each role's memory and disk. Each goes to a CSV file as soon as it is taken. */
+final class SoakLog {
+    private static final String HEAP_METRIC = "jvm_gc_live_data_size_bytes";
+    private static final int METRICS_TIMEOUT_SECONDS = 2;
+
+    private record Quantity(Kind kind, String name) {}
+
+    private final Usage usage;
+    private final Path file;
+    private final Map<NodeConfig, HttpNode> nodes = new LinkedHashMap<>();
+    private final Map<Quantity, Curve> curves = new LinkedHashMap<>();
+    private final List<Double> seconds = new ArrayList<>();
+
+    SoakLog(Run run, Path file) {
+        this.usage = run.usage;
+        this.file = file;
+        EventLoop loop = run.loops.create("metrics");
+        run.cluster.nodes().forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.cluster.adminToken())));
+    }
+
+    List<Double> seconds() {
+        return seconds;
+    }
+
+    List<Curve> curves() {
+        return List.copyOf(curves.values());
+    }
+
+    void sample(Timings.Window window) throws IOException {
+        Map<Quantity, Double> sample = measure(window);
+        sample.forEach((quantity, value) -> curves.computeIfAbsent(
+                        quantity, _ -> new Curve(quantity.kind(), quantity.name(), new ArrayList<>()))
+                .values()
+                .add(value));
+        if (seconds.isEmpty()) {
+            String columns = curves.values().stream().map(Curve::column).collect(Collectors.joining(","));
+            Files.writeString(file, "second,keys_per_second,edits_per_second," + columns + "\n");
+        }
+        seconds.add(window.seconds() + (seconds.isEmpty() ? 0 : seconds.getLast()));
+        String rates = Report.format(
+                "%.0f,%.0f,%.0f,",
+                seconds.getLast(), window.keys() / window.seconds(), window.edits() / window.seconds());
+        Files.writeString(
+                file,
+                sample.values().stream()
+                        .map(value -> value.isNaN() ? "" : Report.format("%.2f", value))
+                        .collect(Collectors.joining(",", rates, "\n")),
+                APPEND);
+    }
+
+    private Map<Quantity, Double> measure(Timings.Window window) throws IOException {
+        Map<Quantity, Double> sample = new LinkedHashMap<>();
+        sample.put(new Quantity(Kind.LOOKUP_LATENCY, "replaced"), p99(window, Series.LOOKUP_REPLACED));
+        sample.put(new Quantity(Kind.LOOKUP_LATENCY, "others"), p99(window, Series.LOOKUP_OTHERS));
+        for (Series series : List.of(
+                Series.ACKNOWLEDGED_REPLACED,
+                Series.ACKNOWLEDGED_OTHERS,
+                Series.VISIBLE_REPLACED,
+                Series.VISIBLE_OTHERS)) {
+            sample.put(new Quantity(Kind.EDIT_LATENCY, series.key()), p99(window, series));
+        }
+        for (Map.Entry<NodeConfig, HttpNode> entry : nodes.entrySet()) {
+            NodeConfig node = entry.getKey();
+            String role = Usage.roleOf(node);
+            Usage.Disk disk = usage.disk(node);
+            sample.merge(new Quantity(Kind.HEAP, role), known(heapBytes(entry.getValue())) / 1e6, Double::sum);
+            sample.merge(new Quantity(Kind.ANONYMOUS, role), known(usage.anonymousBytes(node)) / 1e6, Double::sum);
+            sample.merge(new Quantity(Kind.DISK, role), known(disk.bytes()) / 1e6, Double::sum);
+            sample.merge(new Quantity(Kind.FILES, role), known(disk.files()), Double::sum);
+        }
+        return sample;
+    }
+
+    private static double p99(Timings.Window window, Series series) {
+        return window.of(series).count() == 0 ? Double.NaN : window.of(series).p99();
+    }
+
+    /** A size of 0 means that the node is on another machine, or has not collected its heap yet. */
+    private static double known(long size) {
+        return size == 0 ? Double.NaN : (double) size;
+    }
+
+    private static long heapBytes(HttpNode node) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        node.send(Request.get("/metrics").within(METRICS_TIMEOUT_SECONDS), reply::complete);
+        return reply.join()
+                .text()
+                .lines()
+                .filter(line -> line.startsWith(HEAP_METRIC))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+}
