@@ -24,14 +24,13 @@ final class MajorityPut {
     private final List<Replica> holders;
     private final List<Replica> sending = new ArrayList<>();
     private final List<Replica> heldBack = new ArrayList<>();
-    private final CompletableFuture<Void> result;
+    private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
     private boolean decided;
     private int saved;
     private @Nullable Throwable failure;
 
-    MajorityPut(
-            Line line, Lane lane, Placement placement, String name, byte[] content, CompletableFuture<Void> result) {
+    MajorityPut(Line line, Lane lane, Placement placement, String name, byte[] content) {
         this.line = line;
         this.lane = lane;
         this.name = name;
@@ -39,10 +38,9 @@ final class MajorityPut {
         this.content = content;
         this.majority = placement.majority();
         this.holders = placement.holders(name);
-        this.result = result;
     }
 
-    synchronized void start() {
+    synchronized CompletableFuture<Void> start() {
         long maxTrailingBytes = lane == Lane.PROMPT ? 32 << 20 : 512 << 20;
         for (Replica holder : holders) {
             boolean behind = holder.isSuspect() || holder.trailingBytes(lane).get() > maxTrailingBytes;
@@ -55,6 +53,7 @@ final class MajorityPut {
             Runnable cancel = line.after(lane == Lane.PROMPT ? 50 : 2000, this::sendHeldBack);
             result.whenComplete((done, failed) -> cancel.run());
         }
+        return result;
     }
 
     private synchronized void sendHeldBack() {

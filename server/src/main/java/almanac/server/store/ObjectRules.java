@@ -7,7 +7,7 @@ public final class ObjectRules {
 
     private ObjectRules() {}
 
-    static boolean isName(String name) {
+    public static boolean isName(String name) {
         if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
             return false;
         }

@@ -1,6 +1,5 @@
 package almanac.server.store;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
@@ -8,18 +7,15 @@ import io.vertx.core.Vertx;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * The store nodes of a cluster, as one {@link ObjectStore}. No call blocks. Futures complete on the store's own
  * threads, so what depends on them must not block either. A bad name or range is an {@link IllegalArgumentException}.
  */
-public final class ReplicatedObjectStore implements ObjectStore, AutoCloseable {
+public final class ReplicatedObjectStore implements ClosableObjectStore {
     private final Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
@@ -57,9 +53,9 @@ public final class ReplicatedObjectStore implements ObjectStore, AutoCloseable {
         Line line = lane == Lane.PROMPT ? promptPuts : nextTransferLine();
         // Checksums of a small object take microseconds, less than a change of thread.
         boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
-        return run(
-                here ? Runnable::run : sealers,
-                result -> new MajorityPut(line, lane, placement, name, content, result).start());
+        return Threads.submit(
+                        here ? Runnable::run : sealers, () -> new MajorityPut(line, lane, placement, name, content))
+                .thenCompose(MajorityPut::start);
     }
 
     @Override
@@ -83,9 +79,9 @@ public final class ReplicatedObjectStore implements ObjectStore, AutoCloseable {
     @Override
     public CompletableFuture<Void> stream(String name, long length, Sink sink) {
         ObjectRules.checkRange(name, 0, length);
-        return run(streams, result -> {
+        return Threads.submit(streams, () -> {
             streamFromAny(name, length, sink);
-            result.complete(null);
+            return null;
         });
     }
 
@@ -145,19 +141,5 @@ public final class ReplicatedObjectStore implements ObjectStore, AutoCloseable {
 
     private Line nextTransferLine() {
         return transfers.get(Math.floorMod(turn.getAndIncrement(), transfers.size()));
-    }
-
-    private static CompletableFuture<Void> run(Executor executor, Consumer<CompletableFuture<Void>> work) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        try {
-            CompletableFuture.runAsync(() -> work.accept(result), executor).whenComplete((done, failure) -> {
-                if (failure != null) {
-                    result.completeExceptionally(failure);
-                }
-            });
-        } catch (RejectedExecutionException e) {
-            result.completeExceptionally(ErrorCode.UNAVAILABLE.because("too many transfers wait; try again"));
-        }
-        return result;
     }
 }

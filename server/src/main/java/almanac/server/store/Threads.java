@@ -2,17 +2,23 @@ package almanac.server.store;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import almanac.engine.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Supplier;
 
 /** The store's threads. They are never interrupted, since that would close a file that other threads are reading. */
-final class Threads {
+public final class Threads {
     private static final int MAX_WAITING_TASKS = 65_536;
 
     private Threads() {}
 
-    static ExecutorService pool(String name, int threads) {
+    /** Daemon threads, started as needed, behind a bounded queue. */
+    public static ExecutorService pool(String name, int threads) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threads,
                 threads,
@@ -22,6 +28,16 @@ final class Threads {
                 Thread.ofPlatform().name(name + "-", 0).daemon().factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
+    }
+
+    /** Work that a pool has no room for fails as {@code UNAVAILABLE}. */
+    public static <T> CompletableFuture<T> submit(Executor pool, Supplier<T> work) {
+        try {
+            return CompletableFuture.supplyAsync(work, pool);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(
+                    ErrorCode.UNAVAILABLE.because("the store is busy or stopping; try again"));
+        }
     }
 
     static void join(Thread thread) {

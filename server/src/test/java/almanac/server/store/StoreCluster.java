@@ -21,7 +21,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Store nodes in this process, on real folders and loopback ports, with one client. */
-final class StoreCluster implements AutoCloseable {
+public final class StoreCluster implements AutoCloseable {
     static final PeerNetwork NETWORK = new PeerNetwork("test-secret");
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger((int) (ProcessHandle.current().pid() * 97 % 1000));
@@ -39,7 +39,7 @@ final class StoreCluster implements AutoCloseable {
         resize(count);
     }
 
-    static void await(String what, BooleanSupplier condition) {
+    public static void await(String what, BooleanSupplier condition) {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
         while (!condition.getAsBoolean()) {
             assertThat(System.nanoTime() - deadline).as("waiting until " + what).isNegative();
@@ -47,7 +47,7 @@ final class StoreCluster implements AutoCloseable {
         }
     }
 
-    static int freePort() {
+    public static int freePort() {
         while (true) {
             int port = 22_000 + NEXT_PORT.getAndIncrement() % 1000;
             try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {

@@ -1,0 +1,22 @@
+package almanac.server.s3;
+
+import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.ReplicatedObjectStore;
+
+/** Picks where a cluster keeps its objects. */
+public final class ObjectStores {
+    private ObjectStores() {}
+
+    /** A bucket if any {@code s3_} setting is there, and otherwise the cluster's own store nodes. */
+    public static ClosableObjectStore open(ClusterConfig cluster, PeerNetwork network) {
+        return usesS3(cluster)
+                ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()))
+                : new ReplicatedObjectStore(cluster, network);
+    }
+
+    public static boolean usesS3(ClusterConfig cluster) {
+        return cluster.settings().keySet().stream().anyMatch(name -> name.startsWith("s3_"));
+    }
+}

@@ -1,0 +1,256 @@
+package almanac.server.s3;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.MissingObjectException;
+import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.ObjectRules;
+import almanac.server.store.Threads;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** A bucket as an object store. Each lane has its own threads and connections. Objects are kept as they are put. */
+public final class S3ObjectStore implements ClosableObjectStore {
+    private static final int MAX_KEYS_A_REQUEST = 1000;
+    private static final int PIECE_BYTES = 256 << 10;
+    private static final int STREAM_ATTEMPTS = 3;
+    private static final long FULL_FOR_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private record Connections(S3Client client, ExecutorService threads, Duration patience) {
+        Connections(S3Settings settings, String name, int count, Duration silence, Duration patience) {
+            this(settings.client(count, silence), Threads.pool(name, count), patience);
+        }
+    }
+
+    private final String bucket;
+    private final Connections prompt;
+    private final Connections bulk;
+    private volatile long fullAtNanos = System.nanoTime() - FULL_FOR_NANOS;
+
+    S3ObjectStore(S3Settings settings) {
+        bucket = settings.bucket();
+        prompt = new Connections(settings, "s3-prompt", 128, Duration.ofSeconds(2), Duration.ofSeconds(3));
+        bulk = new Connections(settings, "s3-bulk", 32, Duration.ofSeconds(30), Duration.ofMinutes(15));
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+        ObjectRules.checkRange(name, 0, content.length);
+        // Not fromBytes, which copies the array.
+        RequestBody body = RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+        return run(
+                lane,
+                name,
+                client ->
+                        client.putObject(put -> put.bucket(bucket).key(name).overrideConfiguration(limit(lane)), body));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
+        ObjectRules.checkRange(name, offset, length);
+        return call(lane, name, client -> {
+            if (length == 0) {
+                return emptyRange(client, name, offset, lane);
+            }
+            byte[] bytes = client.getObjectAsBytes(get -> get.bucket(bucket)
+                            .key(name)
+                            .range("bytes=" + offset + "-" + (offset + length - 1))
+                            .overrideConfiguration(limit(lane)))
+                    .asByteArrayUnsafe();
+            // S3 shortens a range that runs past the end.
+            if (bytes.length != length) {
+                throw ObjectRules.outside(name, offset, length);
+            }
+            return bytes;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> stream(String name, long length, Sink sink) {
+        ObjectRules.checkRange(name, 0, length);
+        return run(Lane.BULK, name, client -> {
+            for (int attempt = 1; ; attempt++) {
+                try {
+                    streamOnce(client, name, length, sink);
+                    return;
+                } catch (IOException e) {
+                    if (attempt == STREAM_ATTEMPTS) {
+                        throw unavailable(e);
+                    }
+                }
+            }
+        });
+    }
+
+    /** The paginator goes on after a short page, which S3 may send before the end. */
+    @Override
+    public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
+        ObjectRules.checkListing(prefix, limit);
+        ListObjectsV2Request request = ListObjectsV2Request.builder()
+                .bucket(bucket)
+                .prefix(prefix)
+                .startAfter(after.isEmpty() ? null : after)
+                .maxKeys(Math.min(limit, MAX_KEYS_A_REQUEST))
+                .build();
+        return call(Lane.BULK, prefix, client -> {
+            List<Listed> listed = new ArrayList<>();
+            for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
+                if (ObjectRules.isName(object.key())) {
+                    listed.add(new Listed(object.key(), object.size()));
+                }
+                if (listed.size() == limit) {
+                    break;
+                }
+            }
+            return listed;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(List<String> names) {
+        List<ObjectIdentifier> keys = names.stream()
+                .map(name -> ObjectIdentifier.builder()
+                        .key(ObjectRules.checkName(name))
+                        .build())
+                .toList();
+        return run(Lane.BULK, "", client -> {
+            for (int start = 0; start < keys.size(); start += MAX_KEYS_A_REQUEST) {
+                List<ObjectIdentifier> page = keys.subList(start, Math.min(keys.size(), start + MAX_KEYS_A_REQUEST));
+                // The answer is 200 even when some keys fail.
+                List<S3Error> errors = client.deleteObjects(request -> request.bucket(bucket)
+                                .delete(delete -> delete.objects(page).quiet(true)))
+                        .errors();
+                if (!errors.isEmpty()) {
+                    S3Error error = errors.getFirst();
+                    throw ErrorCode.UNAVAILABLE.because("S3 did not delete " + error.key() + ": " + error.code());
+                }
+            }
+        });
+    }
+
+    /** S3 doesn't say how much room is left, so this is false only for a while after it has refused a put. */
+    @Override
+    public boolean hasRoomForUploads() {
+        return System.nanoTime() - fullAtNanos >= FULL_FOR_NANOS;
+    }
+
+    @Override
+    public void close() {
+        for (Connections lane : List.of(prompt, bulk)) {
+            lane.threads.shutdown();
+            lane.client.close();
+        }
+    }
+
+    /** HTTP has no empty range. A listing, unlike HEAD, tells a missing key from a missing bucket. */
+    private byte[] emptyRange(S3Client client, String name, long offset, Lane lane) {
+        S3Object object = client
+                .listObjectsV2Paginator(
+                        list -> list.bucket(bucket).prefix(name).maxKeys(1).overrideConfiguration(limit(lane)))
+                .contents()
+                .stream()
+                .findFirst()
+                .filter(first -> first.key().equals(name))
+                .orElseThrow(() -> new MissingObjectException(name));
+        if (offset > object.size()) {
+            throw ObjectRules.outside(name, offset, 0);
+        }
+        return new byte[0];
+    }
+
+    private void streamOnce(S3Client client, String name, long length, Sink sink) throws IOException {
+        ResponseInputStream<GetObjectResponse> body =
+                client.getObject(get -> get.bucket(bucket).key(name).checksumMode(ChecksumMode.ENABLED));
+        try {
+            if (body.response().contentLength() != length) {
+                throw ObjectRules.outside(name, 0, length);
+            }
+            byte[] piece = new byte[(int) Math.clamp(length, 1, PIECE_BYTES)];
+            long position = 0;
+            // The SDK compares the checksum when it reaches the end.
+            for (int read; (read = body.readNBytes(piece, 0, piece.length)) > 0; position += read) {
+                sink.accept(position, ByteBuffer.wrap(piece, 0, read));
+            }
+            body.close();
+        } catch (IOException | RuntimeException e) {
+            body.abort();
+            throw e;
+        }
+    }
+
+    private Consumer<AwsRequestOverrideConfiguration.Builder> limit(Lane lane) {
+        return request -> request.apiCallTimeout(connections(lane).patience);
+    }
+
+    private Connections connections(Lane lane) {
+        return lane == Lane.PROMPT ? prompt : bulk;
+    }
+
+    private CompletableFuture<Void> run(Lane lane, String name, Consumer<S3Client> work) {
+        return call(lane, name, client -> {
+            work.accept(client);
+            return null;
+        });
+    }
+
+    /** The time in the queue counts too. Work that has timed out there is not started. */
+    private <T> CompletableFuture<T> call(Lane lane, String name, Function<S3Client, T> work) {
+        Connections connections = connections(lane);
+        CompletableFuture<T> call = Threads.submit(connections.threads, () -> work.apply(connections.client));
+        if (lane == Lane.PROMPT) {
+            call.orTimeout(connections.patience.toMillis(), MILLISECONDS);
+        }
+        return call.exceptionallyCompose(
+                failure -> CompletableFuture.failedFuture(translate(name, AlmanacException.unwrap(failure))));
+    }
+
+    /** Only NoSuchKey means missing: a missing bucket is a 404 too. */
+    private Throwable translate(String name, Throwable failure) {
+        return switch (failure) {
+            case NoSuchKeyException _ -> new MissingObjectException(name);
+            case S3Exception e
+            when e.statusCode() == 416 -> new IllegalArgumentException("the range is past the end of " + name);
+            case S3Exception e
+            when e.statusCode() == 507
+                    || "QuotaExceeded".equals(e.awsErrorDetails().errorCode()) -> {
+                fullAtNanos = System.nanoTime();
+                yield ErrorCode.STORAGE_FULL.because("the bucket is full; drop tables or raise its quota");
+            }
+            case SdkException _, TimeoutException _ -> unavailable(failure);
+            default -> failure;
+        };
+    }
+
+    /** Without S3's own message, which may quote the request's signature. */
+    private static AlmanacException unavailable(Throwable cause) {
+        String what = cause instanceof S3Exception e
+                ? e.statusCode() + " " + e.awsErrorDetails().errorCode()
+                : cause.getClass().getSimpleName();
+        return ErrorCode.UNAVAILABLE.because("S3 failed (" + what + "); check the s3_ settings and the credentials");
+    }
+}

@@ -1,0 +1,70 @@
+package almanac.server.s3;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.retry.RetryMode;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** All that says which bucket to use, and as whom. The SDK is left nothing to discover. */
+record S3Settings(URI endpoint, Region region, String bucket, AwsCredentials credentials) {
+    static S3Settings of(Map<String, String> settings, Map<String, String> environment) {
+        String endpoint = required(settings, "s3_endpoint", "the settings in cluster.json");
+        if (!endpoint.matches("https?://[^/@\\s]+/?")) {
+            throw new IllegalArgumentException("s3_endpoint must look like https://host or http://host:port");
+        }
+        String region = required(settings, "s3_region", "the settings in cluster.json");
+        String bucket = required(settings, "s3_bucket", "the settings in cluster.json");
+        if (!bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
+            throw new IllegalArgumentException("s3_bucket must be a bucket's plain name, not a URL or an ARN");
+        }
+        String id = required(environment, "AWS_ACCESS_KEY_ID", "the environment");
+        String secret = required(environment, "AWS_SECRET_ACCESS_KEY", "the environment");
+        String session = environment.getOrDefault("AWS_SESSION_TOKEN", "");
+        return new S3Settings(
+                URI.create(endpoint),
+                Region.of(region),
+                bucket,
+                session.isEmpty()
+                        ? AwsBasicCredentials.create(id, secret)
+                        : AwsSessionCredentials.create(id, secret, session));
+    }
+
+    /** Standard retries make three attempts, with backoff, at throttling, 5xx answers and broken connections. */
+    S3Client client(int connections, Duration silence) {
+        return S3Client.builder()
+                .endpointOverride(endpoint)
+                .forcePathStyle(true)
+                .region(region)
+                .credentialsProvider(StaticCredentialsProvider.create(credentials))
+                // Named, since the "auto" mode would ask the instance metadata service.
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(client -> client.retryStrategy(RetryMode.STANDARD)
+                        .defaultProfileFile(ProfileFile.aggregator().build()))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(connections)
+                        .connectionTimeout(Duration.ofSeconds(1))
+                        .socketTimeout(silence)
+                        .proxyConfiguration(ProxyConfiguration.builder()
+                                .useEnvironmentVariableValues(false)
+                                .build()))
+                .build();
+    }
+
+    private static String required(Map<String, String> values, String name, String where) {
+        String value = values.getOrDefault(name, "");
+        if (value.isBlank()) {
+            throw new IllegalArgumentException("to keep objects in S3, add " + name + " to " + where);
+        }
+        return value;
+    }
+}

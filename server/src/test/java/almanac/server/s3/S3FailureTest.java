@@ -1,0 +1,156 @@
+package almanac.server.s3;
+
+import static almanac.engine.port.ObjectStore.Lane.BULK;
+import static almanac.engine.port.ObjectStore.Lane.PROMPT;
+import static almanac.server.store.ObjectStoreContract.streamed;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.server.store.StoreCluster;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Answers that S3 may give and a healthy server doesn't, from a scripted server on loopback. */
+@Timeout(120)
+class S3FailureTest {
+    private static final Map<String, String> KEYS = Map.of("AWS_ACCESS_KEY_ID", "id", "AWS_SECRET_ACCESS_KEY", "key");
+
+    private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+    private HttpServer server;
+    private Map<String, String> settings;
+    private S3ObjectStore store;
+
+    @BeforeEach
+    void start() throws IOException {
+        int port = StoreCluster.freePort();
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0, "/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            script.remove().handle(exchange);
+        });
+        server.start();
+        settings = Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac");
+        store = new S3ObjectStore(S3Settings.of(settings, KEYS));
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+        server.stop(0);
+        assertThat(script).as("answers that were never asked for").isEmpty();
+    }
+
+    @Test
+    void throttlingAndServerErrorsAreRetried() {
+        error(503, "SlowDown");
+        error(500, "InternalError");
+        answer(200, "");
+        store.put("object", new byte[10], BULK).join();
+    }
+
+    @Test
+    void aMissingBucketOrADeniedReadIsNotAMissingObject() {
+        error(404, "NoSuchBucket");
+        assertFails(store.get("object", 0, 1, BULK), "unavailable: S3 failed (404 NoSuchBucket)");
+        error(403, "AccessDenied");
+        assertFails(store.get("object", 0, 1, BULK), "unavailable: S3 failed (403 AccessDenied)");
+    }
+
+    @Test
+    void aFullBucketTurnsUploadsAway() {
+        assertThat(store.hasRoomForUploads()).isTrue();
+        error(403, "QuotaExceeded");
+        assertFails(store.put("object", new byte[10], BULK), "storage_full");
+        assertThat(store.hasRoomForUploads()).isFalse();
+    }
+
+    @Test
+    void anEmptyPageIsNotTheEndOfAListing() {
+        answer(200, page("<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>"));
+        answer(200, page("<IsTruncated>false</IsTruncated><Contents><Key>a</Key><Size>3</Size></Contents>"));
+        assertThat(store.list("", "", 10).join()).containsExactly(new Listed("a", 3));
+    }
+
+    @Test
+    void aKeyThatWasNotDeletedFailsTheDelete() {
+        answer(200, "<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+        assertFails(store.delete(List.of("a", "b")), "unavailable: S3 did not delete a");
+    }
+
+    @Test
+    void aStreamThatBreaksOffStartsAgain() {
+        script.add(exchange -> {
+            exchange.sendResponseHeaders(200, 5);
+            exchange.getResponseBody().write(new byte[2]);
+            exchange.getResponseBody().flush();
+            throw new IOException("hangs up");
+        });
+        answer(200, "whole");
+        assertThat(streamed(store, "object", 5)).isEqualTo("whole".getBytes(UTF_8));
+    }
+
+    @Test
+    void aStreamThatFailsItsChecksumFails() {
+        script.add(exchange -> {
+            exchange.getResponseHeaders().add("x-amz-checksum-crc32", "AAAAAA==");
+            exchange.sendResponseHeaders(200, 5);
+            exchange.getResponseBody().write("wrong".getBytes(UTF_8));
+            exchange.close();
+        });
+        assertFails(store.stream("object", 5, (position, piece) -> {}), "unavailable");
+    }
+
+    @Test
+    void aServerThatIsGoneIsUnavailable() {
+        server.stop(0);
+        assertFails(store.put("object", new byte[10], PROMPT), "unavailable");
+    }
+
+    @Test
+    void everyMissingSettingIsNamed() {
+        for (String name : settings.keySet()) {
+            Map<String, String> fewer = new HashMap<>(settings);
+            fewer.remove(name);
+            assertThatThrownBy(() -> S3Settings.of(fewer, KEYS)).hasMessageContaining(name);
+        }
+        assertThatThrownBy(() -> S3Settings.of(settings, Map.of())).hasMessageContaining("AWS_ACCESS_KEY_ID");
+    }
+
+    private static String page(String inside) {
+        return "<ListBucketResult>" + inside + "</ListBucketResult>";
+    }
+
+    private void error(int status, String code) {
+        answer(status, "<Error><Code>" + code + "</Code><Message>no</Message></Error>");
+    }
+
+    private void answer(int status, String body) {
+        script.add(exchange -> {
+            exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+            exchange.close();
+        });
+    }
+
+    private static void assertFails(CompletableFuture<?> call, String message) {
+        assertThatThrownBy(call::join)
+                .cause()
+                .isInstanceOf(AlmanacException.class)
+                .hasMessageStartingWith(message);
+    }
+}
