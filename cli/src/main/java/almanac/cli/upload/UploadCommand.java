@@ -42,8 +42,6 @@ import tools.jackson.databind.node.ObjectNode;
             "  almanac upload acme/prices prices.v455.csv --base 455 --on-conflict rebase"
         })
 public final class UploadCommand extends TableCommand {
-    private static final int LARGEST_PART_MEGABYTES = 1024;
-
     @Parameters(index = "1", paramLabel = "FILE", description = "CSV, plain or gzipped. - is standard input.")
     Path file = Path.of("-");
 
@@ -72,9 +70,12 @@ public final class UploadCommand extends TableCommand {
 
     @Override
     protected Exit run(Table table) throws IOException, InterruptedException {
-        if (parallel < 1 || partMegabytes < 1 || partMegabytes > LARGEST_PART_MEGABYTES) {
+        long roomMegabytes = Math.min(Runtime.getRuntime().maxMemory() >> 21, Integer.MAX_VALUE >> 20);
+        if (parallel < 1 || partMegabytes < 1 || (parallel + 1L) * partMegabytes > roomMegabytes) {
             throw new Failure(
-                    Exit.USAGE, "--parallel must be at least 1, and --part-size from 1 to " + LARGEST_PART_MEGABYTES);
+                    Exit.USAGE,
+                    "--parallel and --part-size must be at least 1, and the parts in flight must fit in "
+                            + roomMegabytes + " MiB");
         }
         try (Source source = Source.open(file)) {
             offerBase(table);
