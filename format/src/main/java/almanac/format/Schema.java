@@ -1,8 +1,10 @@
 package almanac.format;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -39,6 +41,18 @@ public record Schema(List<String> columns, int keyIndex) {
         return columns.get(keyIndex);
     }
 
+    /** Whether the key and the columns are the same, apart from order and letter case. */
+    public boolean hasShapeOf(Schema other) {
+        return fold(key()).equals(fold(other.key()))
+                && columns.size() == other.columns.size()
+                && missingFrom(other.columns).isEmpty();
+    }
+
+    /** The columns of this schema that aren't among the names. */
+    public List<String> missingFrom(List<String> names) {
+        return columns.stream().filter(column -> indexOf(names, column) < 0).toList();
+    }
+
     public int cellCount() {
         return columns.size() - 1;
     }
@@ -55,6 +69,16 @@ public record Schema(List<String> columns, int keyIndex) {
         List<String> row = new ArrayList<>(cells);
         row.add(keyIndex, key);
         return row;
+    }
+
+    /** The value of every column by its name, in order. */
+    public Map<String, String> named(String key, List<String> cells) {
+        List<String> row = row(key, cells);
+        Map<String, String> named = new LinkedHashMap<>();
+        for (int column = 0; column < row.size(); column++) {
+            named.put(columns.get(column), row.get(column));
+        }
+        return named;
     }
 
     void encode(Encoder out) {

@@ -1,0 +1,74 @@
+package almanac.engine;
+
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+import almanac.format.FileSet;
+import almanac.format.Run;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.dataformat.cbor.CBORMapper;
+
+/** Turns records into bytes, for calls between nodes and for the catalog: a format version, then CBOR. */
+public final class Cbor {
+    private static final int FORMAT_VERSION = 1;
+    private static final CBORMapper MAPPER = CBORMapper.builder()
+            .changeDefaultVisibility(seen -> seen.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
+            .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+            .addModule(binary(FileRef.class, FileRef::encode, FileRef::decode))
+            .addModule(binary(FileSet.class, FileSet::encode, FileSet::decode))
+            .addModule(binary(Run.class, Run::encode, Run::decode))
+            .build();
+
+    private Cbor() {}
+
+    public static byte[] encode(Object value) {
+        return encode(value, new Encoder()).toBytes();
+    }
+
+    /** The value takes up the rest of the bytes. */
+    public static Encoder encode(Object value, Encoder out) {
+        byte[] bytes = MAPPER.writeValueAsBytes(value);
+        return out.number(FORMAT_VERSION).raw(bytes, 0, bytes.length);
+    }
+
+    public static <T> T decode(byte[] bytes, int offset, Class<T> type) {
+        int start = new Decoder(bytes, offset)
+                .expectFormat(FORMAT_VERSION, "a record")
+                .position();
+        return MAPPER.readValue(bytes, start, bytes.length - start, type);
+    }
+
+    /** A hash that equal records share. */
+    public static long fingerprint(Object value) {
+        return Hashing.xxh3_64().hashBytesToLong(MAPPER.writeValueAsBytes(value));
+    }
+
+    private static <T> SimpleModule binary(Class<T> type, BiConsumer<T, Encoder> encode, Function<Decoder, T> decode) {
+        return new SimpleModule(type.getName())
+                .addSerializer(type, new ValueSerializer<T>() {
+                    @Override
+                    public void serialize(T value, JsonGenerator out, SerializationContext context) {
+                        Encoder bytes = new Encoder();
+                        encode.accept(value, bytes);
+                        out.writeBinary(bytes.array(), 0, bytes.size());
+                    }
+                })
+                .addDeserializer(type, new ValueDeserializer<T>() {
+                    @Override
+                    public T deserialize(JsonParser in, DeserializationContext context) {
+                        return decode.apply(new Decoder(in.getBinaryValue()));
+                    }
+                });
+    }
+}

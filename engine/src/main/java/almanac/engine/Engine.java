@@ -1,0 +1,133 @@
+package almanac.engine;
+
+import almanac.engine.access.Tenants;
+import almanac.engine.commit.Committer;
+import almanac.engine.commit.Writes;
+import almanac.engine.history.History;
+import almanac.engine.history.Reads;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.RowSorter;
+import almanac.engine.serve.Copies;
+import almanac.engine.serve.Lookups;
+import almanac.engine.upkeep.Cleaner;
+import almanac.engine.upkeep.Compactor;
+import almanac.engine.upload.PartUploads;
+import almanac.engine.upload.UploadLog;
+import almanac.engine.upload.Uploads;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The engine of one node, and the way into it. Unless a method says otherwise it is for tasks only: call it through
+ * {@link #run}.
+ */
+public final class Engine {
+    /** What only builders do. Other nodes forward these requests to {@link #builderFor}. */
+    public record Builder(UploadLog log, Uploads uploads, PartUploads parts) {}
+
+    private final Node node;
+    private final Tenants tenants;
+    private final Tables tables;
+    private final Reads reads;
+    private final Lookups lookups;
+    private final Compactor compactor;
+    private final Cleaner cleaner;
+    private final @Nullable Committer committer;
+    private final @Nullable Builder builder;
+    private final @Nullable Copies copies;
+
+    /** {@code sorter} is there if the node builds, and {@code disk} if it serves. */
+    public Engine(Node node, String adminToken, @Nullable RowSorter sorter, @Nullable MappedFiles disk) {
+        this.node = node;
+        Writes writes = new Writes(node);
+        History history = new History(node);
+        tenants = new Tenants(node, adminToken);
+        tables = new Tables(node, writes, history);
+        reads = new Reads(node, history);
+        compactor = new Compactor(node, writes, history);
+        cleaner = new Cleaner(node, writes);
+        committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history) : null;
+        copies = disk == null ? null : new Copies(node, disk);
+        lookups = new Lookups(node, copies);
+        UploadLog log = new UploadLog(node, writes);
+        builder = sorter == null
+                ? null
+                : new Builder(
+                        log,
+                        new Uploads(node, writes, log, history, sorter),
+                        new PartUploads(node, writes, log, sorter));
+    }
+
+    /** Any thread. */
+    public void start() {
+        node.scheduler().start("start", () -> {
+            node.members().start(node.catalog()::isFollowing);
+            node.catalog().start();
+            lookups.start();
+            compactor.start();
+            if (committer != null) {
+                committer.start();
+            }
+            if (builder != null) {
+                builder.parts().start();
+                cleaner.start();
+            }
+            if (copies != null) {
+                copies.start();
+            }
+        });
+    }
+
+    /** Runs work as a task. Any thread. */
+    public <T> CompletableFuture<T> run(Supplier<T> work) {
+        return node.scheduler().spawn(work);
+    }
+
+    /** Answers a message that came through {@link Peers}. Any thread. */
+    public CompletableFuture<byte[]> receive(byte[] message) {
+        return node.calls().receive(message);
+    }
+
+    /** Whether the node has caught up since its start. Any thread, like all the accessors. */
+    public boolean isReady() {
+        return node.catalog().hasSynced() && (copies == null || copies.isReady());
+    }
+
+    /** The builder that should take a table's uploads and exports. Any thread. */
+    public String builderFor(TableName table) {
+        return node.members().ranked(Role.BUILD, table.toString()).getFirst();
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    public Tenants tenants() {
+        return tenants;
+    }
+
+    public Tables tables() {
+        return tables;
+    }
+
+    public Reads reads() {
+        return reads;
+    }
+
+    public Lookups lookups() {
+        return lookups;
+    }
+
+    public @Nullable Builder builder() {
+        return builder;
+    }
+
+    public @Nullable Committer committer() {
+        return committer;
+    }
+
+    public @Nullable Copies copies() {
+        return copies;
+    }
+}

@@ -1,0 +1,96 @@
+package almanac.engine;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.cluster.Calls;
+import almanac.engine.cluster.Member;
+import almanac.engine.cluster.Members;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Peers;
+import almanac.engine.port.PointerStore;
+import almanac.engine.port.Scheduler;
+import almanac.engine.storage.LayerReader;
+import almanac.engine.storage.Snapshots;
+import almanac.engine.storage.StoredFiles;
+import almanac.format.Table;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What the roles of one node share. */
+public record Node(
+        String id,
+        Settings settings,
+        Scheduler scheduler,
+        ObjectStore store,
+        PointerStore pointers,
+        Calls calls,
+        Members members,
+        Catalog catalog,
+        Claims claims,
+        StoredFiles files,
+        LayerReader layers,
+        Snapshots snapshots) {
+
+    public static Node of(
+            String id,
+            List<Member> cluster,
+            Settings settings,
+            Scheduler scheduler,
+            ObjectStore store,
+            PointerStore pointers,
+            Peers peers) {
+        Calls calls = new Calls(id, scheduler, peers);
+        Catalog catalog = new Catalog(scheduler, pointers);
+        StoredFiles files = new StoredFiles(store, settings);
+        return new Node(
+                id,
+                settings,
+                scheduler,
+                store,
+                pointers,
+                calls,
+                new Members(cluster, scheduler, calls),
+                catalog,
+                new Claims(id, scheduler, catalog, calls),
+                files,
+                new LayerReader(scheduler, files),
+                new Snapshots(scheduler, files, settings));
+    }
+
+    public Settings.Sizes sizes() {
+        return settings.sizes();
+    }
+
+    public long nowMillis() {
+        return scheduler.monotonicMillis();
+    }
+
+    public <T> T await(CompletableFuture<T> future) {
+        return scheduler.await(future);
+    }
+
+    /** Waits for heavy work that runs on other threads. */
+    public <T> T compute(Supplier<T> work) {
+        return scheduler.await(scheduler.compute(work));
+    }
+
+    /** The table's pointer in the mirror. */
+    public Versioned<Pointer> pointer(TableName table) {
+        return catalog.read(Pointer.FAMILY, table.toString());
+    }
+
+    /** The table as the mirror has it. */
+    public Table table(TableName table) {
+        return snapshots.at(pointer(table).value());
+    }
+
+    /** The table's settings and holders in the mirror. */
+    public Placement placement(TableName table) {
+        return Objects.requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT);
+    }
+}

@@ -1,0 +1,41 @@
+package almanac.engine;
+
+/**
+ * What an operator may set for a cluster.
+ *
+ * @param seed seeds the hash of new tables' keys; the same on all nodes, and unknown to tenants
+ * @param pastUploads how many uploads before the current one the history keeps
+ * @param cacheBytes for small files and filters, on each node
+ */
+public record Settings(
+        long seed,
+        long historyMillis,
+        long idempotencyMillis,
+        long uploadIdleMillis,
+        int pastUploads,
+        long cacheBytes,
+        Sizes sizes) {
+
+    /**
+     * Thresholds that the simulation shrinks, so that tiny tables take the paths of large ones.
+     *
+     * @param inlineBytes files up to this size go into packs, and are read whole
+     * @param inlineMergeBytes the committer merges this much itself, as part of a commit
+     * @param sliceBytes how much of a table is read at a time
+     * @param runFileBytes the size of the files of a large run
+     * @param segmentBytes a committer moves to a new claim after writing this much
+     */
+    public record Sizes(int inlineBytes, int inlineMergeBytes, int sliceBytes, int runFileBytes, int segmentBytes) {
+        public static final Sizes DEFAULT = new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20);
+    }
+
+    /** The time between the cleaner's rounds, and the longest that a committer writes to one claim. */
+    public long cleaningMillis() {
+        return Math.clamp(historyMillis / 5, 1000, 30_000);
+    }
+
+    /** The age at which a quiet table's files are copied out of their segment, so that it can expire. */
+    public long relocationMillis() {
+        return Math.min(historyMillis, Math.max(historyMillis / 4, 300_000));
+    }
+}

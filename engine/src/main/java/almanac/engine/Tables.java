@@ -1,0 +1,211 @@
+package almanac.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Edit;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Request;
+import almanac.engine.commit.Writes;
+import almanac.engine.history.History;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.serve.Census;
+import almanac.engine.serve.Lookups;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.Schema;
+import almanac.format.Slice;
+import almanac.format.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, edits, describes and drops tables. For tasks only. */
+public final class Tables {
+    private static final long ASK_MILLIS = 1000;
+    private static final int MAX_COPIES = 1000;
+
+    /** {@code version} is null if the node didn't answer, and 0 if it is still loading. */
+    public record CopyVersion(String node, @Nullable Long version) {}
+
+    public record Description(
+            Table table, long rows, long oldestVersion, Placement settings, List<CopyVersion> copies) {}
+
+    public record Listed(String name, long version) {}
+
+    /** {@code matches} is null if the copy couldn't be checked. */
+    public record CopyCheck(
+            String node, long version, long rows, @Nullable Boolean matches) {}
+
+    public record Inspection(Table table, List<CopyCheck> copies) {}
+
+    private record Content(String kind, Object value) {}
+
+    private final Node node;
+    private final Writes writes;
+    private final History history;
+
+    Tables(Node node, Writes writes, History history) {
+        this.node = node;
+        this.writes = writes;
+        this.history = history;
+    }
+
+    public long create(TableName name, Caller caller, String key, List<String> columns) {
+        Schema schema = schemaOf(key, columns);
+        return writes.commit(
+                name, new Operation.CreateTable(Request.of(caller, new Content("create", schema)), schema));
+    }
+
+    public long drop(TableName name, Caller caller) {
+        return writes.commit(name, new Operation.DropTable(Request.of(caller, new Content("drop", ""))));
+    }
+
+    /** Returns the version at which the edits were saved. */
+    public long edit(TableName name, Caller caller, List<Edit> edits) {
+        if (edits.isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("A batch needs at least one edit.");
+        }
+        if (edits.size() > Limits.EDITS_PER_BATCH) {
+            throw ErrorCode.TOO_LARGE.because("A batch has at most " + Limits.EDITS_PER_BATCH + " edits.");
+        }
+        return writes.commit(name, new Operation.EditRows(Request.of(caller, new Content("edit", edits)), edits));
+    }
+
+    /** A null leaves that setting as it is. */
+    public Placement configure(TableName name, @Nullable Integer copies, @Nullable Boolean overwriteEdits) {
+        if (copies != null && (copies < 1 || copies > MAX_COPIES)) {
+            throw ErrorCode.INVALID_REQUEST.because("A table has 1 to " + MAX_COPIES + " copies.");
+        }
+        node.catalog().update(transaction -> {
+            Versioned<Placement> record = node.catalog().read(Placement.FAMILY, name.toString());
+            Pointer pointer = node.pointer(name).value();
+            Placement was = record.value();
+            if (was == null || pointer == null || !pointer.exists()) {
+                throw name.notFound();
+            }
+            Placement next = new Placement(
+                            Objects.requireNonNullElse(copies, was.copies()),
+                            Objects.requireNonNullElse(overwriteEdits, was.overwriteEdits()),
+                            was.holders())
+                    .on(node.members(), name);
+            if (!next.equals(was)) {
+                transaction.replace(record, next);
+            }
+        });
+        return node.placement(name);
+    }
+
+    public Page<Listed> list(String tenant, @Nullable String cursor, int limit) {
+        node.catalog().sync();
+        Stream<Listed> tables = node.catalog().stream(Pointer.FAMILY, tenant + "/", cursor == null ? "" : cursor)
+                .filter(pointer -> pointer.get().exists())
+                .map(pointer -> new Listed(
+                        pointer.name().substring(tenant.length() + 1),
+                        pointer.get().version()));
+        return Page.of(tables, limit, Listed::name);
+    }
+
+    public Description describe(TableName name) {
+        Table table = history.existing(name);
+        Placement placement = node.placement(name);
+        long rows = countRows(name, table, placement.holders());
+        Map<String, CompletableFuture<Census.Report>> asked = new LinkedHashMap<>();
+        for (String holder : placement.holders()) {
+            asked.put(holder, node.calls().send(holder, new Census.Ask(name, 0, 0, Census.Depth.VERSION), ASK_MILLIS));
+        }
+        List<CopyVersion> copies = new ArrayList<>();
+        asked.forEach((holder, report) -> {
+            boolean answered = node.scheduler().awaitDone(report, node.members().isLive(holder) ? ASK_MILLIS : 10)
+                    && !report.isCompletedExceptionally();
+            copies.add(new CopyVersion(holder, answered ? node.await(report).version() : null));
+        });
+        return new Description(table, rows, history.oldestVersion(table), placement, copies);
+    }
+
+    /** Reads each copy whole, and compares it with the same version in the store. */
+    public Inspection inspect(TableName name) {
+        Table table = history.existing(name);
+        Map<Long, Census.Report> expected = new HashMap<>();
+        List<CopyCheck> checks = new ArrayList<>();
+        for (String holder : node.placement(name).holders()) {
+            try {
+                Census.Ask ask = new Census.Ask(name, table.version(), Lookups.MAX_WAIT_MILLIS, Census.Depth.DIGEST);
+                Census.Report copy = node.members().call(holder, ask, 3_600_000);
+                node.catalog().sync();
+                if (!expected.containsKey(copy.version())) {
+                    expected.put(copy.version(), digestInStore(name, copy.version()));
+                }
+                checks.add(
+                        new CopyCheck(holder, copy.version(), copy.rows(), copy.equals(expected.get(copy.version()))));
+            } catch (AlmanacException e) {
+                checks.add(new CopyCheck(holder, 0, 0, null));
+            }
+        }
+        return new Inspection(table, checks);
+    }
+
+    private Census.Report digestInStore(TableName name, long version) {
+        try (History.Pinned pinned = history.pin(name, version)) {
+            List<Layer> layers = pinned.table().layers();
+            return Census.digest(
+                    node, version, Slice.bitsFor(layers, node.sizes().sliceBytes()), slice -> {
+                        MergeCursor cursor =
+                                node.layers().open(layers, pinned.table().hash(), slice, ObjectStore.Lane.BULK);
+                        return () -> cursor;
+                    });
+        }
+    }
+
+    /** A copy counts, since it has the rows at hand. A table without edits needs no counting. */
+    private long countRows(TableName name, Table table, List<String> holders) {
+        if (table.snapshot().edits().isEmpty()) {
+            return table.base().files().rows();
+        }
+        for (String holder : node.members().liveFirst(holders)) {
+            try {
+                Census.Ask ask = new Census.Ask(name, table.version(), ASK_MILLIS, Census.Depth.ROWS);
+                Census.Report report = node.members().call(holder, ask, 60_000);
+                if (report.version() >= table.version()) {
+                    return report.rows();
+                }
+            } catch (AlmanacException _) {
+                // The next copy may know.
+            }
+        }
+        return digestInStore(name, table.version()).rows();
+    }
+
+    private static Schema schemaOf(String key, List<String> columns) {
+        if (columns.size() > Limits.COLUMNS) {
+            throw ErrorCode.TOO_LARGE.because("A table has at most " + Limits.COLUMNS + " columns.");
+        }
+        Set<String> seen = new HashSet<>();
+        for (String column : columns) {
+            if (column.isEmpty()
+                    || !column.equals(column.strip())
+                    || column.getBytes(UTF_8).length > Limits.COLUMN_NAME_BYTES) {
+                throw ErrorCode.INVALID_REQUEST.because(
+                        "A column's name has 1 to " + Limits.COLUMN_NAME_BYTES + " bytes, and no spaces around it.");
+            }
+            if (!seen.add(Schema.fold(column))) {
+                throw ErrorCode.INVALID_REQUEST.because("The column " + Problem.quote(column) + " is named twice.");
+            }
+        }
+        int keyIndex = Schema.indexOf(columns, key);
+        if (keyIndex < 0) {
+            throw ErrorCode.UNKNOWN_COLUMN.because("The key " + Problem.quote(key) + " must be among the columns.");
+        }
+        return new Schema(columns, keyIndex);
+    }
+}

@@ -1,0 +1,216 @@
+package almanac.engine.catalog;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.PointerStore;
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Signal;
+import almanac.engine.task.Tasks;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's mirror of the pointer store. It only moves forward, but may lag: whatever decides an outcome calls {@link
+ * #sync} first, or rests on a swap. Any thread may read; a task sees the map at one revision until it next waits.
+ */
+public final class Catalog {
+    private static final long CATCH_UP_MILLIS = 3000;
+    private static final long FEED_SILENCE_MILLIS = 3000;
+    private static final int SWAP_ATTEMPTS = 3;
+    private static final int UPDATE_ATTEMPTS = 20;
+
+    private static final class Stored {
+        final long generation;
+        final byte[] bytes;
+        volatile @Nullable Object decoded;
+
+        Stored(long generation, byte[] bytes) {
+            this.generation = generation;
+            this.bytes = bytes;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final PointerStore store;
+    private final Map<String, Stored> records = new ConcurrentHashMap<>();
+    private final ConcurrentSkipListSet<String> keys = new ConcurrentSkipListSet<>();
+    private final List<Consumer<String>> listeners = new ArrayList<>();
+    private final Signal advanced = new Signal();
+    private volatile long revision;
+    private volatile boolean synced;
+    private volatile long heardAtMillis;
+
+    public Catalog(Scheduler scheduler, PointerStore store) {
+        this.scheduler = scheduler;
+        this.store = store;
+    }
+
+    public void start() {
+        Tasks.repeat(scheduler, "catalog feed", 50, () -> {
+            while (true) {
+                apply(scheduler.await(store.changesAfter(revision)));
+            }
+        });
+        scheduler.start("first barrier", () -> {
+            while (!synced && !Tasks.attempt("first barrier", this::sync)) {
+                scheduler.sleep(100);
+            }
+        });
+    }
+
+    /** The listener is told each key that changed, in the task that applied the change. It must not wait. */
+    public void onChange(Consumer<String> listener) {
+        listeners.add(listener);
+    }
+
+    public long revision() {
+        return revision;
+    }
+
+    /** Whether the mirror has passed a barrier since this process started. Before that it may be arbitrarily old. */
+    public boolean hasSynced() {
+        return synced;
+    }
+
+    public boolean isFollowing() {
+        return synced && scheduler.monotonicMillis() - heardAtMillis < FEED_SILENCE_MILLIS;
+    }
+
+    public <T> Versioned<T> read(Family<T> family, String name) {
+        Stored stored = records.get(family.key(name));
+        if (stored == null) {
+            return new Versioned<>(family, name, 0, null);
+        }
+        Object value = stored.decoded;
+        if (value == null) {
+            value = family.decoder().apply(stored.bytes);
+            stored.decoded = value;
+        }
+        return new Versioned<>(family, name, stored.generation, family.type().cast(value));
+    }
+
+    public <T> @Nullable T get(Family<T> family, String name) {
+        return read(family, name).value();
+    }
+
+    public boolean holds(PointerStore.Condition condition) {
+        Stored stored = records.get(condition.key());
+        return (stored == null ? 0 : stored.generation) == condition.generation();
+    }
+
+    public boolean has(String key) {
+        return records.containsKey(key);
+    }
+
+    /** The records whose names start with {@code start}, in order. */
+    public <T> List<Versioned<T>> list(Family<T> family, String start) {
+        return stream(family, start, "").toList();
+    }
+
+    /** The same, lazily, from the first name above {@code start + after}. */
+    public <T> Stream<Versioned<T>> stream(Family<T> family, String start, String after) {
+        String prefix = family.key(start);
+        return keys.tailSet(prefix + after, false).stream()
+                .takeWhile(key -> key.startsWith(prefix))
+                .map(key -> read(family, key.substring(family.prefix().length())))
+                .filter(record -> record.value() != null);
+    }
+
+    /** Waits until the mirror has all that was committed before this call. Tasks only, like all that follows. */
+    public void sync() {
+        awaitRevision(scheduler.await(store.barrier()));
+        synced = true;
+    }
+
+    public void awaitRevision(long wanted) {
+        if (!advanced.awaitUntil(scheduler, () -> revision >= wanted, CATCH_UP_MILLIS)) {
+            throw unavailable();
+        }
+    }
+
+    /** Waits for a condition on the mirror, and returns whether it came to hold in time. */
+    public boolean awaitUntil(BooleanSupplier condition, long millis) {
+        return advanced.awaitUntil(scheduler, condition, millis);
+    }
+
+    /**
+     * Swaps, and waits for the mirror to show the result. False means that a condition no longer holds, perhaps because
+     * this swap landed at an earlier try. {@code UNAVAILABLE} leaves the outcome open.
+     */
+    public boolean swap(Transaction transaction) {
+        for (int attempt = 0; attempt < SWAP_ATTEMPTS; attempt++) {
+            switch (scheduler.await(store.swap(List.of(transaction.toSwap()))).getFirst()) {
+                case SwapResult.Applied(long at) -> {
+                    awaitRevision(at);
+                    return true;
+                }
+                case SwapResult.Conflict(long at) -> {
+                    awaitRevision(at);
+                    return false;
+                }
+                case SwapResult.Unknown _ -> scheduler.sleep(50);
+            }
+        }
+        throw unavailable();
+    }
+
+    /** Passes a barrier, then plans and swaps until a plan applies or is empty. A plan may meet its own effect. */
+    public void update(Consumer<Transaction> plan) {
+        sync();
+        for (int attempt = 0; attempt < UPDATE_ATTEMPTS; attempt++) {
+            Transaction transaction = new Transaction();
+            plan.accept(transaction);
+            if (transaction.isEmpty() || swap(transaction)) {
+                return;
+            }
+        }
+        throw ErrorCode.UNAVAILABLE.because("Other requests keep changing the same thing. Try again.");
+    }
+
+    private void apply(PointerStore.Changes changes) {
+        heardAtMillis = scheduler.monotonicMillis();
+        if (changes.revision() <= revision) {
+            return;
+        }
+        List<String> changed = new ArrayList<>();
+        if (changes.complete()) {
+            Set<String> present = new HashSet<>();
+            changes.changes().forEach(change -> present.add(change.key()));
+            keys.stream().filter(key -> !present.contains(key)).forEach(changed::add);
+            changed.forEach(this::remove);
+        }
+        for (PointerStore.Change change : changes.changes()) {
+            byte[] value = change.value();
+            if (value == null) {
+                remove(change.key());
+            } else if (holds(new PointerStore.Condition(change.key(), change.generation()))) {
+                continue;
+            } else if (records.put(change.key(), new Stored(change.generation(), value)) == null) {
+                keys.add(change.key());
+            }
+            changed.add(change.key());
+        }
+        revision = changes.revision();
+        listeners.forEach(changed::forEach);
+        advanced.raise();
+    }
+
+    private void remove(String key) {
+        records.remove(key);
+        keys.remove(key);
+    }
+
+    private static AlmanacException unavailable() {
+        return ErrorCode.UNAVAILABLE.because("The pointer service doesn't answer. Try again.");
+    }
+}

@@ -1,0 +1,28 @@
+package almanac.engine.catalog;
+
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+
+/**
+ * Where a table's current snapshot is. Its record's generation guards the swap; its version moves only with users'
+ * changes.
+ *
+ * @param freshBytes the files that came with the snapshot lie just before it, so that a copy gets all with one read
+ */
+public record Pointer(long version, boolean exists, FileRef snapshot, int freshBytes) {
+    public static final Family<Pointer> FAMILY =
+            new Family<>("table/", Pointer.class, Pointer::encode, Pointer::decode);
+    private static final int FORMAT_VERSION = 1;
+
+    private byte[] encode() {
+        Encoder out = new Encoder(48).number(FORMAT_VERSION).number(version).flag(exists);
+        snapshot.encode(out);
+        return out.number(freshBytes).toBytes();
+    }
+
+    private static Pointer decode(byte[] bytes) {
+        Decoder in = new Decoder(bytes).expectFormat(FORMAT_VERSION, "a pointer");
+        return new Pointer(in.number(), in.flag(), FileRef.decode(in), in.count());
+    }
+}

@@ -1,0 +1,38 @@
+package almanac.engine.catalog;
+
+import almanac.engine.port.PointerStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one swap. */
+public final class Transaction {
+    private final List<PointerStore.Condition> conditions = new ArrayList<>(2);
+    private final List<PointerStore.Update> updates = new ArrayList<>(1);
+
+    public Transaction require(PointerStore.Condition condition) {
+        conditions.add(condition);
+        return this;
+    }
+
+    /** Writes a record, or with null deletes it, provided that it is unchanged. */
+    public <T> Transaction replace(Versioned<T> record, @Nullable T value) {
+        byte[] bytes = value == null ? null : record.family().encoder().apply(value);
+        updates.add(new PointerStore.Update(record.key(), bytes));
+        return require(record.unchanged());
+    }
+
+    /** Deletes a record, provided that it is unchanged. */
+    public Transaction delete(PointerStore.Condition record) {
+        updates.add(new PointerStore.Update(record.key(), null));
+        return require(record);
+    }
+
+    public boolean isEmpty() {
+        return updates.isEmpty();
+    }
+
+    public PointerStore.Swap toSwap() {
+        return new PointerStore.Swap(conditions, updates);
+    }
+}

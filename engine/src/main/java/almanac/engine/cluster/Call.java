@@ -1,0 +1,6 @@
+package almanac.engine.cluster;
+
+/** A message that another node answers with an {@code R}. Implementations are records with distinct simple names. */
+public interface Call<R> {
+    Class<R> replyType();
+}

@@ -1,0 +1,88 @@
+package almanac.engine.cluster;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Cbor;
+import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
+import almanac.engine.port.Peers;
+import almanac.engine.port.Scheduler;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends calls to nodes, this one included, and answers theirs. */
+public final class Calls {
+    private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
+
+    private record Handler<C extends Call<R>, R>(Class<C> type, Function<C, R> answer) {
+        R handle(Object call) {
+            return answer.apply(type.cast(call));
+        }
+    }
+
+    private final String self;
+    private final Scheduler scheduler;
+    private final Peers peers;
+    private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
+
+    public Calls(String self, Scheduler scheduler, Peers peers) {
+        this.self = self;
+        this.scheduler = scheduler;
+        this.peers = peers;
+    }
+
+    /** Each call is answered in a task of its own. */
+    public <C extends Call<R>, R> void answer(Class<C> type, Function<C, R> answer) {
+        handlers.put(type.getSimpleName(), new Handler<>(type, answer));
+    }
+
+    /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. */
+    public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
+        String name = call.getClass().getSimpleName();
+        if (node.equals(self)) {
+            return scheduler.spawn(() -> call.replyType().cast(handler(name).handle(call)));
+        }
+        byte[] message = Cbor.encode(call, new Encoder().text(name)).toBytes();
+        return peers.send(node, message, timeoutMillis).thenApply(reply -> {
+            if (reply[0] == 0) {
+                throw new AlmanacException(Cbor.decode(reply, 1, Problem.class));
+            }
+            return Cbor.decode(reply, 1, call.replyType());
+        });
+    }
+
+    /** Answers a message from another node. Any thread may call this. */
+    public CompletableFuture<byte[]> receive(byte[] message) {
+        Decoder in = new Decoder(message);
+        Handler<?, ?> handler = handler(in.text());
+        Object call = Cbor.decode(message, in.position(), handler.type());
+        return scheduler.spawn(() -> {
+            try {
+                return reply(true, handler.handle(call));
+            } catch (AlmanacException e) {
+                return reply(false, e.problem());
+            } catch (RuntimeException e) {
+                LOG.warn("{} failed", handler.type().getSimpleName(), e);
+                return reply(
+                        false, new Problem(ErrorCode.INTERNAL, "Node " + self + " failed; see its log.", Map.of()));
+            }
+        });
+    }
+
+    private Handler<?, ?> handler(String name) {
+        Handler<?, ?> handler = handlers.get(name);
+        if (handler == null) {
+            throw ErrorCode.UNAVAILABLE.because("Node " + self + " doesn't answer " + name + ".");
+        }
+        return handler;
+    }
+
+    private static byte[] reply(boolean succeeded, Object value) {
+        return Cbor.encode(value, new Encoder().flag(succeeded)).toBytes();
+    }
+}

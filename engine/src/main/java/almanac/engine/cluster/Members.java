@@ -1,0 +1,122 @@
+package almanac.engine.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Role;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
+import almanac.format.KeyHash;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Who is in the cluster and who seems to be alive. This steers work and nothing else: nodes may disagree without harm.
+ * Any thread may read it.
+ */
+public final class Members {
+    private static final long PING_TIMEOUT_MILLIS = 700;
+    private static final KeyHash RANKING = new KeyHash(0);
+
+    /** Answered with whether the node is fit for work. */
+    public record Ping() implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final Calls calls;
+    private final Map<Role, List<String>> byRole = new HashMap<>();
+    private final Set<String> down = ConcurrentHashMap.newKeySet();
+
+    public Members(List<Member> members, Scheduler scheduler, Calls calls) {
+        this.scheduler = scheduler;
+        this.calls = calls;
+        for (Role role : Role.values()) {
+            byRole.put(
+                    role,
+                    members.stream()
+                            .filter(member -> member.roles().contains(role))
+                            .map(Member::id)
+                            .toList());
+        }
+    }
+
+    /** Starts watching the others. Committers are watched most closely, because edits wait on them. */
+    public void start(BooleanSupplier isFit) {
+        calls.answer(Ping.class, _ -> isFit.getAsBoolean());
+        Map<String, Integer> pauses = new TreeMap<>();
+        with(Role.SERVE).forEach(node -> pauses.put(node, 1000));
+        with(Role.BUILD).forEach(node -> pauses.put(node, 400));
+        with(Role.COMMIT).forEach(node -> pauses.put(node, 150));
+        pauses.forEach((node, pause) -> Tasks.repeat(scheduler, "ping " + node, pause, () -> ping(node)));
+    }
+
+    public List<String> with(Role role) {
+        return requireNonNull(byRole.get(role));
+    }
+
+    public boolean isLive(String node) {
+        return !down.contains(node);
+    }
+
+    /** The nodes of a role in the order in which they should take on a piece of work: live ones first. */
+    public List<String> ranked(Role role, String work) {
+        long workHash = RANKING.of(work.getBytes(UTF_8));
+        List<String> nodes = new ArrayList<>(with(role));
+        nodes.sort(Comparator.comparingLong(node -> mix(workHash + node.hashCode() * 0x9E3779B97F4A7C15L)));
+        return liveFirst(nodes);
+    }
+
+    public List<String> liveFirst(List<String> nodes) {
+        List<String> ordered = new ArrayList<>(nodes.size());
+        int live = 0;
+        for (String node : nodes) {
+            ordered.add(isLive(node) ? live++ : ordered.size(), node);
+        }
+        return ordered;
+    }
+
+    /**
+     * Calls a node, and gives up early with {@code UNAVAILABLE} if it is seen to go down, so that a frozen node costs
+     * little even when the call may take long. Tasks only.
+     */
+    public <R> R call(String node, Call<R> call, long timeoutMillis) {
+        CompletableFuture<R> reply = calls.send(node, call, timeoutMillis);
+        // A node that seemed down beforehand gets a fair chance: it may be back.
+        boolean done = scheduler.awaitDone(reply, isLive(node) ? 100 : PING_TIMEOUT_MILLIS);
+        while (!done) {
+            if (!isLive(node)) {
+                throw ErrorCode.UNAVAILABLE.because("Node " + node + " doesn't answer. Try again.");
+            }
+            done = scheduler.awaitDone(reply, 100);
+        }
+        return scheduler.await(reply);
+    }
+
+    private void ping(String node) {
+        CompletableFuture<Boolean> fit = calls.send(node, new Ping(), PING_TIMEOUT_MILLIS);
+        if (scheduler.await(fit.exceptionally(_ -> false))) {
+            down.remove(node);
+        } else {
+            down.add(node);
+        }
+    }
+
+    private static long mix(long value) {
+        long mixed = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
+        return mixed ^ mixed >>> 31;
+    }
+}

@@ -1,0 +1,67 @@
+package almanac.engine.commit;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.history.History;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Answers {@link Write}s. It keeps a {@link TableWriter} for each busy table, and for the most recent idle ones. */
+public final class Committer {
+    /** About what an idle writer holds: its snapshot and its base. */
+    private static final int WRITER_BYTES = 3000;
+
+    private static final long MAX_WAITING_BYTES = 128 << 20;
+
+    private final Node node;
+    private final Packs packs;
+    private final History history;
+    private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
+    private long waitingBytes;
+
+    public Committer(Node node, History history) {
+        this.node = node;
+        this.history = history;
+        this.packs = new Packs(node);
+    }
+
+    public void start() {
+        packs.start();
+        node.calls().answer(Write.class, this::write);
+    }
+
+    /** How many runs the tables that this node writes have beyond what their merges should leave. */
+    public int compactionDebt() {
+        return writers.values().stream().mapToInt(TableWriter::runsBeingMerged).sum();
+    }
+
+    private Outcome write(Write write) {
+        if (!node.catalog().hasSynced()) {
+            throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting. Try again.");
+        }
+        if (waitingBytes > MAX_WAITING_BYTES) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many writes are waiting. Slow down and try again.");
+        }
+        TableWriter writer =
+                writers.computeIfAbsent(write.table(), table -> new TableWriter(node, packs, history, table));
+        Waiting waiting = Waiting.of(write, node.nowMillis());
+        writer.add(waiting);
+        forgetIdleWriter();
+        waitingBytes += waiting.bytes();
+        try {
+            return node.await(waiting.outcome());
+        } finally {
+            waitingBytes -= waiting.bytes();
+        }
+    }
+
+    private void forgetIdleWriter() {
+        if (writers.size() > node.settings().cacheBytes() / WRITER_BYTES) {
+            Map.Entry<TableName, TableWriter> eldest = writers.pollFirstEntry();
+            if (!eldest.getValue().isIdle()) {
+                writers.put(eldest.getKey(), eldest.getValue());
+            }
+        }
+    }
+}

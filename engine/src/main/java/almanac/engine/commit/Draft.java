@@ -1,0 +1,220 @@
+package almanac.engine.commit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.PointerStore;
+import almanac.format.Address;
+import almanac.format.Base;
+import almanac.format.Commit;
+import almanac.format.FileRef;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.MergeCursor;
+import almanac.format.Run;
+import almanac.format.RunBuffer;
+import almanac.format.Slice;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a table's next snapshot, with the outcomes and the other records that go into the same swap. */
+final class Draft {
+    /** Copies fetch up to this much along with a snapshot. */
+    private static final int MAX_FRESH_BYTES = 1 << 20;
+
+    record Placed(Table table, Pointer pointer, PointerStore.Swap swap) {}
+
+    private final Node node;
+    private final TableName name;
+    private final TableWriter.Committed before;
+    private final KeyHash hash;
+    private final long revision;
+    private final Map<Key, Remembered> known = new HashMap<>();
+    private final Map<Key, Remembered> added = new TreeMap<>();
+    private final Transaction transaction = new Transaction();
+    private Table table;
+    private boolean changed;
+
+    Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision) {
+        this.node = node;
+        this.name = name;
+        this.before = before;
+        this.table = before.table();
+        this.hash = table.hash();
+        this.revision = Math.max(Math.max(node.catalog().revision(), lastSwapRevision), generation());
+    }
+
+    TableName name() {
+        return name;
+    }
+
+    Table table() {
+        return table;
+    }
+
+    KeyHash hash() {
+        return hash;
+    }
+
+    long generation() {
+        return before.pointer().generation();
+    }
+
+    /** A revision that the store has reached, and so one below this draft's swap. */
+    long revision() {
+        return revision;
+    }
+
+    Transaction transaction() {
+        return transaction;
+    }
+
+    boolean hasChanges() {
+        return changed || !added.isEmpty() || !transaction.isEmpty();
+    }
+
+    Key keyOf(Request request) {
+        return Key.of(hash, request.key());
+    }
+
+    /** Reads the saved outcomes of these keys, for {@link #outcome}. */
+    void readOutcomes(List<Key> keys) {
+        node.layers()
+                .find(Run.layers(table.snapshot().outcomes()), keys, Lane.PROMPT)
+                .forEach((key, value) -> known.put(key, Remembered.decode(value)));
+    }
+
+    @Nullable
+    Remembered outcome(Key key) {
+        return known.get(key);
+    }
+
+    void remember(Key key, Remembered outcome) {
+        known.put(key, outcome);
+        added.put(key, outcome);
+    }
+
+    /** The request's earlier outcome if it has one. Otherwise decides it, and remembers that, be it a refusal. */
+    Outcome once(Request request, Supplier<Outcome> decide) {
+        Key key = keyOf(request);
+        Remembered earlier = known.get(key);
+        if (earlier != null && earlier.isFinal()) {
+            return earlier.replayFor(request);
+        }
+        Outcome outcome;
+        try {
+            outcome = decide.get();
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            outcome = new Outcome.Refused(e.problem());
+        }
+        remember(key, new Remembered(request.fingerprint(), outcome));
+        return outcome;
+    }
+
+    /** Makes the next version from edits. */
+    void edit(List<String> tokens, Run change) {
+        Commit commit = new Commit(Commit.Kind.EDIT, revision, node.scheduler().wallMillis(), tokens, 0, 0, change);
+        set(new Table(table.snapshot().edit(stored(), commit), table.base()));
+    }
+
+    /** Makes the next version from another base. */
+    void replace(Commit.Kind kind, String token, long upload, long rows, Base base, List<Run> edits) {
+        long now = node.scheduler().wallMillis();
+        Commit commit = new Commit(kind, revision, now, List.of(token), upload, rows, Commit.NO_CHANGE);
+        set(new Table(table.snapshot().replace(stored(), commit, base.encode(), edits), base));
+    }
+
+    void set(Table next) {
+        table = next;
+        changed = true;
+    }
+
+    /** Merges the newest of the runs that are already saved, if they are due and small. */
+    void mergeSmallRuns(Merges merges) {
+        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+        Snapshot saved = before.table().snapshot();
+        mergeSmall(merges.dueInline(saved.edits()), 0);
+        mergeSmall(merges.dueInline(saved.outcomes()), expiredBefore);
+    }
+
+    /** Puts the draft's new files into a pack. It doesn't wait, so the pack stays open throughout. */
+    Placed placeIn(Packs.Pack pack) {
+        UnaryOperator<FileRef> place = placer(pack);
+        RunBuffer outcomes = new RunBuffer();
+        added.forEach((key, remembered) -> {
+            Outcome outcome = remembered.outcome() instanceof Outcome.Ended ended
+                    ? ended.moveReport(place)
+                    : remembered.outcome();
+            outcomes.add(key, new Remembered(remembered.fingerprint(), outcome).encode(revision));
+        });
+        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+        Snapshot snapshot = table.snapshot().remember(outcomes.toRun(), expiredBefore);
+        snapshot = snapshot.move(snapshot.base(), place, UnaryOperator.identity());
+
+        // From here on come the files that copies need.
+        int freshStart = pack.size();
+        Base base = table.base();
+        FileRef baseFile = snapshot.base();
+        if (baseFile.address() instanceof Address.Inline) {
+            base = base.withFiles(base.files().map(place));
+            baseFile = place.apply(base.encode());
+        }
+        snapshot = snapshot.move(baseFile, place, place).moveChange(place);
+        int freshBytes = pack.size() - freshStart;
+        FileRef stored = pack.add(snapshot.encode());
+        Pointer pointer =
+                new Pointer(snapshot.version(), table.exists(), stored, freshBytes <= MAX_FRESH_BYTES ? freshBytes : 0);
+        return new Placed(
+                new Table(snapshot, base),
+                pointer,
+                transaction
+                        .replace(before.pointer(), pointer)
+                        .require(pack.guard())
+                        .toSwap());
+    }
+
+    /** Adds each inline file to the pack once, however often it is named. */
+    private UnaryOperator<FileRef> placer(Packs.Pack pack) {
+        Map<FileRef, FileRef> placed = new HashMap<>();
+        return file -> {
+            if (!(file.address() instanceof Address.Inline(byte[] bytes))) {
+                return file;
+            }
+            return placed.computeIfAbsent(file, _ -> {
+                FileRef packed = pack.add(file);
+                node.files().keep(packed, bytes);
+                return packed;
+            });
+        };
+    }
+
+    private void mergeSmall(List<Run> inputs, long dropBefore) {
+        if (inputs.isEmpty()) {
+            return;
+        }
+        MergeCursor cursor = node.layers().open(Run.layers(inputs), hash, Slice.ALL, Lane.PROMPT);
+        Run output =
+                new RunBuffer().addAll(cursor, at -> at.version() >= dropBefore).toRun();
+        table = new Table(table.snapshot().compact(inputs, output, 0), table.base());
+        inputs.forEach(run -> run.files().forEach(node.files()::forget));
+    }
+
+    private @Nullable FileRef stored() {
+        Pointer pointer = before.pointer().value();
+        return pointer == null ? null : pointer.snapshot();
+    }
+}

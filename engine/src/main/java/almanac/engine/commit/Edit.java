@@ -1,0 +1,46 @@
+package almanac.engine.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to one row.
+ *
+ * @param row values by column name; empty for a delete
+ * @param ifMatch the row must exist and have one of these quoted ETags, or any if {@code *} is among them
+ * @param ifAbsent the row must not exist
+ */
+public record Edit(
+        Op op,
+        String key,
+        Map<String, String> row,
+        @Nullable List<String> ifMatch,
+        boolean ifAbsent) {
+    public enum Op {
+        PUT,
+        PATCH,
+        DELETE
+    }
+
+    public Edit {
+        if (key.isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("A key can't be empty.");
+        }
+        if (key.getBytes(UTF_8).length > Limits.KEY_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("A key has at most " + Limits.KEY_BYTES + " bytes.");
+        }
+    }
+
+    public static Edit of(Op op, String key, Map<String, String> row) {
+        return new Edit(op, key, row, null, false);
+    }
+
+    boolean readsRow() {
+        return op == Op.PATCH || ifMatch != null || ifAbsent;
+    }
+}

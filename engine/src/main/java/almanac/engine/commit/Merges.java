@@ -1,0 +1,82 @@
+package almanac.engine.commit;
+
+import almanac.engine.Node;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.task.Tasks;
+import almanac.engine.upkeep.Compactor;
+import almanac.format.Run;
+import almanac.format.Slice;
+import almanac.format.Snapshot;
+import almanac.format.Tiers;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Decides which of a table's runs are merged, and where: small tails in the commit itself, larger ones by a builder. */
+final class Merges {
+    /** With more runs than this, edits wait. It bounds the files that a lookup probes. */
+    static final int MAX_RUNS = 48;
+
+    private static final long TIMEOUT_MILLIS = 3_600_000;
+
+    private final Node node;
+    private final TableName name;
+    /** The inputs of the merges that are under way. */
+    private final Set<Run> busy = new HashSet<>();
+
+    Merges(Node node, TableName name) {
+        this.node = node;
+        this.name = name;
+    }
+
+    int runsBeingMerged() {
+        return busy.size();
+    }
+
+    boolean areBehind(Snapshot snapshot) {
+        return snapshot.edits().size() > MAX_RUNS || snapshot.outcomes().size() > MAX_RUNS;
+    }
+
+    List<Run> dueInline(List<Run> runs) {
+        List<Run> due = Tiers.due(free(runs), node.sizes().inlineMergeBytes());
+        return Slice.bitsFor(Run.layers(due), Long.MAX_VALUE) == 0 ? due : List.of();
+    }
+
+    void startDue(TableWriter.Committed state) {
+        startDue(state.table().snapshot().edits(), state.pointer().generation());
+        startDue(state.table().snapshot().outcomes(), state.pointer().generation());
+    }
+
+    private void startDue(List<Run> runs, long generation) {
+        List<Run> inputs = Tiers.due(free(runs), Long.MAX_VALUE);
+        if (inputs.isEmpty() || (runs.size() <= MAX_RUNS && dueInline(runs).equals(inputs))) {
+            return;
+        }
+        busy.addAll(inputs);
+        node.scheduler().start("merge", () -> {
+            Compactor.Merge merge = new Compactor.Merge(name, generation, inputs);
+            if (!Tasks.attempt("merge", () -> node.members().call(worker(), merge, TIMEOUT_MILLIS))) {
+                node.scheduler().sleep(500);
+            }
+            inputs.forEach(busy::remove);
+        });
+    }
+
+    /** With no builder alive, this node does the work itself rather than let edits stall. */
+    private String worker() {
+        return node.members().ranked(Role.BUILD, "merge " + name).stream()
+                .filter(node.members()::isLive)
+                .findFirst()
+                .orElse(node.id());
+    }
+
+    /** The runs after the last that is being merged. */
+    private List<Run> free(List<Run> runs) {
+        int first = busy.isEmpty() ? 0 : runs.size();
+        while (first > 0 && !busy.contains(runs.get(first - 1))) {
+            first--;
+        }
+        return runs.subList(first, runs.size());
+    }
+}

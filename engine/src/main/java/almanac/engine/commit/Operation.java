@@ -1,0 +1,52 @@
+package almanac.engine.commit;
+
+import almanac.engine.port.PointerStore;
+import almanac.engine.upload.Rebased;
+import almanac.engine.upload.Replacement;
+import almanac.engine.upload.Upload;
+import almanac.format.Run;
+import almanac.format.Schema;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a committer can be asked to do to a table. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Operation {
+    /** All or nothing, in order. */
+    record EditRows(Request request, List<Edit> edits) implements Operation {}
+
+    record CreateTable(Request request, Schema schema) implements Operation {}
+
+    record DropTable(Request request) implements Operation {}
+
+    /** Only binds the request's key, for a write that is idempotent by itself. */
+    record BindKey(Request request) implements Operation {}
+
+    /** Records an upload and its base. */
+    record OpenUpload(Upload upload) implements Operation {}
+
+    /**
+     * Rebases the last few edits and swaps the base.
+     *
+     * @param guards the upload's record first, then any pin
+     * @param digest of the file, if it came in one request
+     */
+    record CommitUpload(
+            Upload upload,
+            List<PointerStore.Condition> guards,
+            Replacement replacement,
+            Rebased rebased,
+            @Nullable String digest)
+            implements Operation {}
+
+    /** Ends an upload without committing it. */
+    record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}
+
+    /** Substitutes a merged run for its inputs, if they are all still there. */
+    record Compact(List<Run> inputs, Run output, long purgedThrough, List<PointerStore.Condition> guards)
+            implements Operation {}
+
+    /** Copies the table's files out of the packs of old claims. */
+    record Relocate(long claimsBefore) implements Operation {}
+}

@@ -1,0 +1,67 @@
+package almanac.engine.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Problem;
+import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadResult;
+import almanac.format.FileRef;
+import almanac.format.Run;
+import almanac.format.Schema;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** How a write ended. Outcomes are saved with the change itself, in the same snapshot. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Outcome {
+    record Committed(long version) implements Outcome {}
+
+    record Refused(Problem problem) implements Outcome {}
+
+    /** An upload was opened. If it came in one request, this binds only its base, and its end takes this one's place. */
+    record Opened(long upload, long base, boolean resumable) implements Outcome {}
+
+    /**
+     * An upload's end.
+     *
+     * @param digest of the file, if it came in one request and was read to its end
+     * @param report the runs of {@link Fate}s, whose cells are in {@code schema}
+     */
+    record Ended(
+            long upload,
+            Upload.State state,
+            long base,
+            @Nullable UploadResult result,
+            @Nullable Problem problem,
+            @Nullable String digest,
+            @Nullable Schema schema,
+            List<Run> report)
+            implements Outcome {
+
+        public static Ended without(Upload upload, Upload.State state, Problem problem, @Nullable String digest) {
+            return new Ended(upload.id(), state, upload.base(), null, problem, digest, null, List.of());
+        }
+
+        Ended moveReport(UnaryOperator<FileRef> move) {
+            List<Run> moved = report.stream().map(run -> run.map(move)).toList();
+            return new Ended(upload, state, base, result, problem, digest, schema, moved);
+        }
+
+        /** The result, or else the problem thrown. */
+        public UploadResult orThrow() {
+            if (result == null) {
+                throw new AlmanacException(requireNonNull(problem));
+            }
+            return result;
+        }
+    }
+
+    /** Upkeep was done, or was no longer needed. */
+    record Done() implements Outcome {}
+
+    /** A record that the write relied on has changed, so it will never be applied. */
+    record Fenced() implements Outcome {}
+}

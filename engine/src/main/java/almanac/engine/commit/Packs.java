@@ -1,0 +1,171 @@
+package almanac.engine.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.catalog.Claims;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.PointerStore;
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Signal;
+import almanac.engine.task.Tasks;
+import almanac.format.Address;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Group commit across tables. The files of all waiting tables go into one pack object; once that is saved, all their
+ * swaps go out in one request. A pack leaves as soon as there is room in flight, and never on a timer.
+ */
+final class Packs {
+    private static final int IN_FLIGHT = 3;
+    private static final int PACK_BYTES = 8 << 20;
+    private static final int MAX_SEGMENT_BYTES = 128 << 20;
+    private static final long WAIT_MILLIS = 3000;
+
+    /** A claim, and how far its packs reach. */
+    private static final class Segment {
+        final Claims.Held claim;
+        int bytes;
+        int packsInFlight;
+        long firstWriteMillis;
+
+        Segment(Claims.Held claim) {
+            this.claim = claim;
+        }
+    }
+
+    /** The pack that is being filled. A table adds all its files and its swap without waiting in between. */
+    final class Pack {
+        private final Segment segment;
+        private final int position;
+        private final Encoder bytes = new Encoder(16 << 10);
+        private final List<PointerStore.Swap> swaps = new ArrayList<>();
+        private final List<CompletableFuture<SwapResult>> results = new ArrayList<>();
+
+        private Pack(Segment segment) {
+            this.segment = segment;
+            this.position = segment.bytes;
+            segment.packsInFlight++;
+        }
+
+        int size() {
+            return bytes.size();
+        }
+
+        PointerStore.Condition guard() {
+            return segment.claim.guard();
+        }
+
+        FileRef add(FileRef inline) {
+            Address address = new Address.Packed(segment.claim.id(), position, bytes.size());
+            bytes.raw(((Address.Inline) inline.address()).bytes(), 0, inline.length());
+            return inline.at(address);
+        }
+
+        CompletableFuture<SwapResult> swapWhenSaved(PointerStore.Swap swap) {
+            swaps.add(swap);
+            results.add(new CompletableFuture<>());
+            return results.getLast();
+        }
+    }
+
+    private final Node node;
+    private final Signal room = new Signal();
+    private final Permits flights;
+    private @Nullable Segment segment;
+    private @Nullable Pack open;
+    private long lastRevision;
+
+    Packs(Node node) {
+        this.node = node;
+        this.flights = new Permits(node.scheduler(), IN_FLIGHT);
+    }
+
+    void start() {
+        Tasks.repeat(node.scheduler(), "claim", 50, this::renewClaim);
+    }
+
+    /** The revision of this node's last swap, which may be ahead of its mirror. */
+    long lastRevision() {
+        return lastRevision;
+    }
+
+    Pack open() {
+        if (!room.awaitUntil(node.scheduler(), this::hasRoom, WAIT_MILLIS)) {
+            throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " can't save writes right now. Try again.");
+        }
+        if (open == null) {
+            Pack pack = new Pack(requireNonNull(segment));
+            open = pack;
+            node.scheduler().start("flush", () -> flights.with(() -> flush(pack)));
+        }
+        return open;
+    }
+
+    private boolean hasRoom() {
+        return open != null
+                ? open.size() < PACK_BYTES
+                : segment != null
+                        && segment.bytes < MAX_SEGMENT_BYTES
+                        && node.catalog().holds(segment.claim.guard());
+    }
+
+    private boolean flush(Pack pack) {
+        open = null;
+        if (pack.position == 0) {
+            pack.segment.firstWriteMillis = node.nowMillis();
+        }
+        pack.segment.bytes += pack.size();
+        room.raise();
+        try {
+            String name = ObjectNames.pack(pack.segment.claim.id(), pack.position);
+            node.await(node.store().put(name, pack.bytes.toBytes(), ObjectStore.Lane.PROMPT));
+            List<SwapResult> results = node.await(node.pointers().swap(pack.swaps));
+            for (int index = 0; index < results.size(); index++) {
+                if (results.get(index) instanceof SwapResult.Applied(long revision)) {
+                    lastRevision = Math.max(lastRevision, revision);
+                }
+                pack.results.get(index).complete(results.get(index));
+            }
+        } catch (RuntimeException e) {
+            pack.results.forEach(result -> result.completeExceptionally(e));
+        }
+        pack.segment.packsInFlight--;
+        closeIfDone(pack.segment);
+        return true;
+    }
+
+    /** Opens the next claim while the last is still in use, so that no write waits for it. */
+    private void renewClaim() {
+        Segment last = segment;
+        if (last == null || isFinished(last)) {
+            segment = new Segment(node.claims().open(null));
+            room.raise();
+            if (last != null) {
+                closeIfDone(last);
+            }
+        }
+    }
+
+    private boolean isFinished(Segment current) {
+        return !node.catalog().holds(current.claim.guard())
+                || current.bytes >= node.sizes().segmentBytes()
+                || (current.bytes > 0
+                        && node.nowMillis() - current.firstWriteMillis
+                                > node.settings().cleaningMillis());
+    }
+
+    private void closeIfDone(Segment used) {
+        if (used.packsInFlight == 0 && !used.equals(segment)) {
+            used.claim.close();
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package almanac.engine.commit;
+
+import almanac.engine.Cbor;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.Layer;
+import almanac.format.Value;
+import java.nio.ByteBuffer;
+
+/** An outcome as a table's runs of outcomes hold it, under an idempotency key or an upload's id. */
+public record Remembered(long fingerprint, Outcome outcome) {
+    /** Eight bytes, so that it is never the hash of an idempotency key. */
+    public static Key keyOfUpload(KeyHash hash, long upload) {
+        return Key.of(hash, ByteBuffer.allocate(Long.BYTES).putLong(upload).array());
+    }
+
+    public static Remembered decode(Value value) {
+        Decoder in = new Decoder(value.bytes());
+        in.bytes();
+        long fingerprint = in.number();
+        Outcome outcome = in.flag()
+                ? new Outcome.Committed(in.number())
+                : Cbor.decode(value.bytes(), in.position(), Outcome.class);
+        return new Remembered(fingerprint, outcome);
+    }
+
+    /** It starts like an {@link Entry}, with the revision by which it expires in place of a version. */
+    Value encode(long revision) {
+        Encoder out = new Encoder(32)
+                .number(Encoder.numberBytes(revision))
+                .number(revision)
+                .number(fingerprint);
+        if (outcome instanceof Outcome.Committed(long version)) {
+            out.flag(true).number(version);
+        } else {
+            Cbor.encode(outcome, out.flag(false));
+        }
+        return new Value(Layer.Kind.INSERTS, out.toBytes());
+    }
+
+    /** Whether the key has its outcome for good. */
+    boolean isFinal() {
+        return !(outcome instanceof Outcome.Opened opened) || opened.resumable();
+    }
+
+    Outcome replayFor(Request request) {
+        return fingerprint == request.fingerprint()
+                ? outcome
+                : new Outcome.Refused(Request.keyReused().problem());
+    }
+}

@@ -1,0 +1,194 @@
+package almanac.engine.commit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.history.History;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.task.Tasks;
+import almanac.format.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits the writes to one table, a batch at a time. What happens to an edit:
+ *
+ * <ol>
+ *   <li>It waits while the table's last commit is in flight, and forms a batch with the edits that wait with it.
+ *   <li>{@link RowEdits} looks up its idempotency key, checks it, and enters it in a {@link Draft}.
+ *   <li>The draft's files and snapshot join the open pack of {@link Packs}, beside those of other tables.
+ *   <li>The pack is saved, then the table's pointer is swapped, and then the edit is answered.
+ * </ol>
+ *
+ * <p>If the swap fails or gets no answer, the batch starts over. Either its next swap applies, which fences the first, or
+ * it comes to read a snapshot in which it finds its own outcomes. So no outcome rests on a guess.
+ */
+final class TableWriter {
+    private static final long PATIENCE_MILLIS = 5000;
+    private static final long BATCH_BYTES = 8 << 20;
+    private static final long QUEUE_BYTES = 32 << 20;
+
+    private final Node node;
+    private final Packs packs;
+    private final History history;
+    private final TableName name;
+    private final Deque<Waiting> queue = new ArrayDeque<>(2);
+    private final Merges merges;
+    private long queuedBytes;
+    private boolean running;
+    private @Nullable Committed state;
+
+    /** The table as of a generation of its pointer. */
+    record Committed(Versioned<Pointer> pointer, Table table) {}
+
+    TableWriter(Node node, Packs packs, History history, TableName name) {
+        this.node = node;
+        this.packs = packs;
+        this.history = history;
+        this.name = name;
+        this.merges = new Merges(node, name);
+    }
+
+    void add(Waiting waiting) {
+        if (queuedBytes > QUEUE_BYTES && waiting.isEdit()) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many edits wait for " + name + ". Slow down and try again.");
+        }
+        queuedBytes += waiting.bytes();
+        queue.add(waiting);
+        if (!running) {
+            running = true;
+            node.scheduler().start("commit", this::drain);
+        }
+    }
+
+    boolean isIdle() {
+        return !running && merges.runsBeingMerged() == 0;
+    }
+
+    int runsBeingMerged() {
+        return merges.runsBeingMerged();
+    }
+
+    private void drain() {
+        while (!queue.isEmpty()) {
+            List<Waiting> batch = takeBatch();
+            try {
+                commit(batch);
+            } catch (RuntimeException e) {
+                // A snapshot that is gone means only that this node's view of the table is too old.
+                RuntimeException failure = e instanceof MissingObjectException ? tooSlow() : e;
+                batch.forEach(waiting -> waiting.outcome().completeExceptionally(failure));
+            }
+        }
+        running = false;
+    }
+
+    /** Edits go together, and anything else alone. While merges are behind, all else overtakes the edits. */
+    private List<Waiting> takeBatch() {
+        while (state != null && merges.areBehind(state.table().snapshot()) && isPatient(queue.element())) {
+            Optional<Waiting> other =
+                    queue.stream().filter(waiting -> !waiting.isEdit()).findFirst();
+            if (other.isPresent()) {
+                queue.remove(other.get());
+                queuedBytes -= other.get().bytes();
+                return List.of(other.get());
+            }
+            node.scheduler().sleep(20);
+            Tasks.attempt("merge", () -> merges.startDue(load()));
+        }
+        List<Waiting> batch = new ArrayList<>();
+        long bytes = 0;
+        do {
+            bytes += queue.element().bytes();
+            batch.add(queue.remove());
+        } while (batch.getFirst().isEdit()
+                && !queue.isEmpty()
+                && queue.element().isEdit()
+                && bytes < BATCH_BYTES);
+        queuedBytes -= bytes;
+        return batch;
+    }
+
+    private void commit(List<Waiting> batch) {
+        List<Waiting> open = new ArrayList<>(batch);
+        while (dropOverdue(open)) {
+            Draft draft = new Draft(node, name, load(), packs.lastRevision());
+            List<Outcome> outcomes = prepare(draft, open);
+            if (!draft.hasChanges() || swap(draft)) {
+                for (int index = 0; index < open.size(); index++) {
+                    open.get(index).outcome().complete(outcomes.get(index));
+                }
+                return;
+            }
+        }
+    }
+
+    private List<Outcome> prepare(Draft draft, List<Waiting> batch) {
+        List<Operation.EditRows> edits = new ArrayList<>(batch.size());
+        for (Waiting waiting : batch) {
+            if (!(waiting.write().operation() instanceof Operation.EditRows rows)) {
+                return List.of(new TableOperations(node, history, draft)
+                        .apply(waiting.write().operation()));
+            }
+            edits.add(rows);
+        }
+        return new RowEdits(node, draft).apply(edits);
+    }
+
+    /** Returns whether the draft is known to be committed. */
+    private boolean swap(Draft draft) {
+        draft.mergeSmallRuns(merges);
+        Packs.Pack pack = packs.open();
+        Draft.Placed placed = draft.placeIn(pack);
+        switch (node.await(pack.swapWhenSaved(placed.swap()))) {
+            case SwapResult.Applied(long revision) -> {
+                Versioned<Pointer> pointer =
+                        new Versioned<>(Pointer.FAMILY, name.toString(), revision, placed.pointer());
+                state = new Committed(pointer, placed.table());
+                merges.startDue(state);
+                return true;
+            }
+            case SwapResult.Conflict(long revision) -> node.catalog().awaitRevision(revision);
+            case SwapResult.Unknown _ -> node.scheduler().sleep(20);
+        }
+        return false;
+    }
+
+    /** The newest state that this node knows of. If it is old, the swap says so. */
+    private Committed load() {
+        Versioned<Pointer> pointer = node.pointer(name);
+        if (state == null || pointer.generation() > state.pointer().generation()) {
+            state = new Committed(pointer, node.snapshots().at(pointer.value()));
+        }
+        return state;
+    }
+
+    /**
+     * Fails the writes that have waited too long, or were so long on their way that an outcome of theirs could have
+     * expired. Returns whether any are left.
+     */
+    private boolean dropOverdue(List<Waiting> batch) {
+        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+        batch.removeIf(waiting -> (!isPatient(waiting) || waiting.write().revision() < expiredBefore)
+                && waiting.outcome().completeExceptionally(tooSlow()));
+        return !batch.isEmpty();
+    }
+
+    private boolean isPatient(Waiting waiting) {
+        return node.nowMillis() - waiting.sinceMillis() < PATIENCE_MILLIS;
+    }
+
+    private AlmanacException tooSlow() {
+        return ErrorCode.UNAVAILABLE.because(
+                "The write to " + name + " wasn't confirmed in time. Retry it with the same Idempotency-Key.");
+    }
+}

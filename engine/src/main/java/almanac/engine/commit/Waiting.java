@@ -1,0 +1,26 @@
+package almanac.engine.commit;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A write in a table's queue, with about the memory that it holds. */
+record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outcome> outcome) {
+    private static final int WRITE_BYTES = 1000;
+    private static final int CELL_BYTES = 100;
+
+    static Waiting of(Write write, long nowMillis) {
+        long bytes = WRITE_BYTES;
+        if (write.operation() instanceof Operation.EditRows rows) {
+            for (Edit edit : rows.edits()) {
+                bytes += CELL_BYTES + edit.key().length();
+                for (String value : edit.row().values()) {
+                    bytes += CELL_BYTES + value.length();
+                }
+            }
+        }
+        return new Waiting(write, nowMillis, bytes, new CompletableFuture<>());
+    }
+
+    boolean isEdit() {
+        return write.operation() instanceof Operation.EditRows;
+    }
+}

@@ -1,0 +1,64 @@
+package almanac.engine.commit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
+public final class Writes {
+    private static final long DEADLINE_MILLIS = 10_000;
+
+    private final Node node;
+
+    public Writes(Node node) {
+        this.node = node;
+    }
+
+    /** An exception leaves the outcome open. */
+    public Outcome send(TableName table, Operation operation) {
+        if (!node.catalog().hasSynced()) {
+            node.catalog().sync();
+        }
+        Write write = new Write(table, node.catalog().revision(), operation);
+        long deadline = node.nowMillis() + DEADLINE_MILLIS;
+        Set<String> failed = new HashSet<>();
+        while (true) {
+            String committer = choose(table, failed);
+            try {
+                return node.members().call(committer, write, DEADLINE_MILLIS);
+            } catch (AlmanacException e) {
+                if (e.code() != ErrorCode.UNAVAILABLE || node.nowMillis() > deadline) {
+                    throw e;
+                }
+                failed.add(committer);
+            }
+        }
+    }
+
+    /** The version at which a write was committed, or else its refusal thrown. */
+    public long commit(TableName table, Operation operation) {
+        return switch (send(table, operation)) {
+            case Outcome.Committed(long version) -> version;
+            case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
+            default -> throw Request.keyReused();
+        };
+    }
+
+    private String choose(TableName table, Set<String> failed) {
+        List<String> ranked = node.members().ranked(Role.COMMIT, table.toString());
+        for (String committer : ranked) {
+            if (!failed.contains(committer)) {
+                return committer;
+            }
+        }
+        failed.clear();
+        node.scheduler().sleep(100);
+        return ranked.getFirst();
+    }
+}

@@ -1,0 +1,188 @@
+package almanac.engine.history;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.Page;
+import almanac.engine.TableName;
+import almanac.engine.port.ObjectStore;
+import almanac.format.Cells;
+import almanac.format.Commit;
+import almanac.format.MergeCursor;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Slice;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The reads that come from the store and not from a copy: commits, changes, pages of rows and exports. */
+public final class Reads {
+    private static final int MAX_COMMITS_PER_PAGE = 256;
+    private static final int PAGE_BYTES = 8 << 20;
+    private static final int SLICES_AHEAD = 4;
+
+    public record Committed(long version, Commit commit) {}
+
+    /**
+     * An edit of a row, or a whole commit of another kind.
+     *
+     * @param key null unless {@code commit} is an edit
+     * @param row null for a deletion
+     */
+    public record Change(
+            long version,
+            Commit commit,
+            @Nullable String key,
+            @Nullable Map<String, String> row) {}
+
+    /** {@code through} is the last version that the page covers; a page holds whole commits. */
+    public record Changes(List<Change> changes, long through, boolean more) {}
+
+    public record RowPage(long version, Schema schema, Page<Map<String, String>> rows) {}
+
+    /** Where an export goes. */
+    public interface Output {
+        /** Called once, before any rows. */
+        void begin(long version, Schema schema);
+
+        /** Formats some rows, whose cells are in stored form. It runs on other threads, several at a time. */
+        byte[] format(Schema schema, List<byte[]> keys, List<byte[]> cells);
+
+        /** Completes when there is room for more, and fails if the reader is gone. */
+        CompletableFuture<?> write(byte[] formatted);
+    }
+
+    private final Node node;
+    private final History history;
+
+    public Reads(Node node, History history) {
+        this.node = node;
+        this.history = history;
+    }
+
+    /** Newest first. */
+    public Page<Committed> commits(TableName name, @Nullable String cursor, int limit) {
+        Snapshot latest = history.latest(name).snapshot();
+        long from = cursor == null ? latest.version() : Page.numbers(cursor, 1)[0];
+        return History.unlessExpired(() -> {
+            List<Committed> commits = new ArrayList<>();
+            Snapshot snapshot = history.find(latest, from);
+            while (snapshot != null && commits.size() < limit) {
+                commits.add(new Committed(snapshot.version(), snapshot.commit()));
+                snapshot = history.find(snapshot, snapshot.version() - 1);
+            }
+            return new Page<>(commits, snapshot == null ? null : Page.cursor(snapshot.version()));
+        });
+    }
+
+    /** The changes after a version, in order. If there are none yet, waits for some. */
+    public Changes changes(TableName name, long after, int limit, long waitMillis) {
+        Snapshot known = history.latest(name).snapshot();
+        if (after < 0 || after > known.version()) {
+            throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go up to " + known.version() + ".");
+        }
+        node.catalog().awaitUntil(() -> node.pointer(name).get().version() > after, waitMillis);
+        Snapshot latest = node.table(name).snapshot();
+        long last = Math.min(latest.version(), after + Math.min(limit, MAX_COMMITS_PER_PAGE));
+        return History.unlessExpired(() -> {
+            Deque<Snapshot> snapshots = new ArrayDeque<>();
+            Snapshot snapshot = latest;
+            for (long version = last; version > after; version--) {
+                snapshot = history.find(snapshot, version);
+                if (snapshot == null || !history.keepsChangeOf(snapshot.commit())) {
+                    throw History.expired();
+                }
+                snapshots.addFirst(snapshot);
+            }
+            List<Change> changes = new ArrayList<>();
+            long through = after;
+            for (long bytes = 0; !snapshots.isEmpty() && changes.size() < limit && bytes < PAGE_BYTES; through++) {
+                bytes += snapshots.element().commit().change().bytes();
+                addChanges(snapshots.remove(), changes);
+            }
+            return new Changes(changes, through, through < latest.version());
+        });
+    }
+
+    /** All the pages that follow from a first one are of its version. */
+    public RowPage rows(TableName name, @Nullable String cursor, int limit) {
+        long[] place = cursor == null ? new long[2] : Page.numbers(cursor, 2);
+        Table latest = cursor == null ? history.existing(name) : history.latest(name);
+        Table table = cursor == null ? latest : history.at(name, place[0]);
+        if (!table.exists()) {
+            throw Page.badCursor();
+        }
+        Schema schema = table.schema();
+        return History.unlessExpired(() -> new RowPage(
+                table.version(),
+                schema,
+                Scans.page(
+                        node,
+                        table.layers(),
+                        table.hash(),
+                        place[1],
+                        limit,
+                        at -> requireNonNull(row(schema, at)),
+                        hash -> Page.cursor(table.version(), hash))));
+    }
+
+    /** Writes all rows of a version, or of the latest. An exception after {@code begin} means that they are incomplete. */
+    public void export(TableName name, @Nullable Long version, Output output) {
+        Table latest = version == null ? history.existing(name) : history.latest(name);
+        try (History.Pinned pinned = history.pin(name, version == null ? latest.version() : version)) {
+            Table table = pinned.table();
+            output.begin(table.version(), table.schema());
+            int bits = Slice.bitsFor(table.layers(), node.sizes().sliceBytes());
+            Deque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
+            for (int index = 0; index < 1 << bits || !ahead.isEmpty(); index++) {
+                if (index < 1 << bits) {
+                    Slice slice = new Slice(bits, index);
+                    ahead.add(node.scheduler().spawn(() -> format(table, slice, output)));
+                }
+                if (ahead.size() > SLICES_AHEAD || index >= (1 << bits) - 1) {
+                    node.await(output.write(History.unlessExpired(() -> node.await(ahead.remove()))));
+                }
+            }
+        }
+    }
+
+    private byte[] format(Table table, Slice slice, Output output) {
+        MergeCursor cursor = node.layers().open(table.layers(), table.hash(), slice, ObjectStore.Lane.BULK);
+        return node.compute(() -> {
+            List<byte[]> keys = new ArrayList<>();
+            List<byte[]> cells = new ArrayList<>();
+            while (cursor.nextRow()) {
+                keys.add(cursor.key().bytes());
+                cells.add(requireNonNull(cursor.value().cells()));
+            }
+            return output.format(table.schema(), keys, cells);
+        });
+    }
+
+    private void addChanges(Snapshot snapshot, List<Change> changes) {
+        Commit commit = snapshot.commit();
+        if (commit.kind() != Commit.Kind.EDIT) {
+            changes.add(new Change(snapshot.version(), commit, null, null));
+            return;
+        }
+        Table table = node.snapshots().withBase(snapshot);
+        MergeCursor at = node.layers()
+                .open(Run.layers(List.of(commit.change())), table.hash(), Slice.ALL, ObjectStore.Lane.PROMPT);
+        while (at.next()) {
+            changes.add(new Change(snapshot.version(), commit, at.key().text(), row(table.schema(), at)));
+        }
+    }
+
+    private static @Nullable Map<String, String> row(Schema schema, MergeCursor at) {
+        byte[] cells = at.value().cells();
+        return cells == null ? null : schema.named(at.key().text(), Cells.decode(cells));
+    }
+}

@@ -1,0 +1,51 @@
+package almanac.engine.history;
+
+import almanac.engine.Node;
+import almanac.engine.Page;
+import almanac.engine.port.ObjectStore;
+import almanac.format.KeyHash;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/** Reads a stack of layers in key order, a page at a time. */
+public final class Scans {
+    private static final int PAGE_BYTES = 8 << 20;
+
+    private Scans() {}
+
+    /** The rows from a hash on. {@code cursor} turns the hash at which the next page starts into its cursor. */
+    public static <T> Page<T> page(
+            Node node,
+            List<Layer> layers,
+            KeyHash hash,
+            long fromHash,
+            int limit,
+            Function<MergeCursor, T> item,
+            LongFunction<String> cursor) {
+        long rows = layers.stream().mapToLong(layer -> layer.files().rows()).sum();
+        int bits = Math.max(Slice.bitsFor(layers, node.sizes().sliceBytes()), Slice.bitsToSplit(rows, 2L * limit + 64));
+        List<T> items = new ArrayList<>();
+        long bytes = 0;
+        long lastHash = fromHash;
+        for (int index = KeyHash.partition(fromHash, bits); index < 1 << bits; index++) {
+            MergeCursor at = node.layers().open(layers, hash, new Slice(bits, index), ObjectStore.Lane.PROMPT);
+            while (at.nextRow()) {
+                // Keys of one hash stay on one page, since the cursor can't tell them apart.
+                if ((items.size() >= limit || bytes > PAGE_BYTES) && at.hash() != lastHash) {
+                    return new Page<>(items, cursor.apply(at.hash()));
+                }
+                if (Long.compareUnsigned(at.hash(), fromHash) >= 0) {
+                    items.add(item.apply(at));
+                    bytes += at.recordBytes();
+                    lastHash = at.hash();
+                }
+            }
+        }
+        return new Page<>(items, null);
+    }
+}

@@ -1,0 +1,24 @@
+package almanac.engine.port;
+
+import almanac.format.FileRef;
+import almanac.format.KeyedFile;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A serving node's own copies of large files. They outlast a restart, which makes each one a checkpoint. */
+public interface MappedFiles {
+    /**
+     * Maps the local copy of a file that is an object of its own, first downloading it unless one that passes its
+     * checksum is there. It takes as long as the download does. A file isn't opened again before its release.
+     */
+    CompletableFuture<KeyedFile> open(FileRef file);
+
+    /** Deletes the local copy. Soon after, reading it throws {@link IllegalStateException}. */
+    void release(FileRef file);
+
+    /** Deletes what an earlier process left and this one hasn't opened. */
+    void deleteLeftovers();
+
+    /** Checks some of the open files, in turn, and returns those that have gone bad. */
+    CompletableFuture<List<FileRef>> scrub();
+}

@@ -1,0 +1,9 @@
+package almanac.engine.port;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Carries messages to the {@code Engine.receive} of other nodes. */
+public interface Peers {
+    /** Fails with {@code UNAVAILABLE}. A message that got no reply may have been handled, or may still be. */
+    CompletableFuture<byte[]> send(String node, byte[] message, long timeoutMillis);
+}

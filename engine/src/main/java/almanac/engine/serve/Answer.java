@@ -1,0 +1,7 @@
+package almanac.engine.serve;
+
+import almanac.format.Rows;
+import almanac.format.Schema;
+
+/** The reply to a lookup: rows that are exactly the table at {@code version}, from the node {@code copy}. */
+public record Answer(long version, boolean stale, String copy, Schema schema, Rows rows) {}

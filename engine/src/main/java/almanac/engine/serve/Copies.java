@@ -1,0 +1,257 @@
+package almanac.engine.serve;
+
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Tasks;
+import almanac.format.FileRef;
+import almanac.format.KeyedFile;
+import almanac.format.TableView;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a serving node's copies level with its mirror. It loads nothing before the mirror has passed a barrier, and the
+ * mirror only moves forward; so no copy moves backward, whatever disk the node came back with.
+ */
+public final class Copies {
+    static final long RETRY_MILLIS = 200;
+    private static final long STALE_MILLIS = 5000;
+    private static final long BARRIER_MILLIS = 1000;
+    private static final int LOADS_AT_ONCE = 256;
+
+    /** A copy that is behind its pointer, and the step that its workflow is at. */
+    public record Lagging(String table, long version, long latest, String step, long behindMillis) {}
+
+    private final Node node;
+    private final MappedFiles disk;
+    private final OpenFiles openFiles;
+    private final Permits firstLoads;
+    private final Map<TableName, Copy> copies = new ConcurrentHashMap<>();
+    private final Set<Copy> behind = new LinkedHashSet<>();
+    private final List<Staging.Stage> staged = new ArrayList<>();
+    /** When the last barrier that the mirror has passed was asked for. */
+    private volatile long mirrorAsOfMillis = Long.MIN_VALUE / 2;
+
+    private volatile boolean ready;
+    private boolean following;
+
+    public Copies(Node node, MappedFiles disk) {
+        this.node = node;
+        this.disk = disk;
+        this.openFiles = new OpenFiles(node, disk);
+        this.firstLoads = new Permits(node.scheduler(), LOADS_AT_ONCE);
+    }
+
+    public void start() {
+        node.catalog().onChange(this::changed);
+        node.calls().answer(Staging.Stage.class, this::stage);
+        node.calls().answer(Census.Ask.class, new Census(node, this, openFiles)::answer);
+        Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);
+        Tasks.repeat(node.scheduler(), "staged files", RETRY_MILLIS, this::tidy);
+        Tasks.repeat(node.scheduler(), "scrub", 1000, this::scrub);
+    }
+
+    /** Whether every copy that the node had at its start is loaded. */
+    public boolean isReady() {
+        return ready;
+    }
+
+    public int count() {
+        return copies.size();
+    }
+
+    /** The copies that have been behind the longest. */
+    public List<Lagging> lagging(int limit) {
+        return behind.stream().limit(limit).map(this::describe).toList();
+    }
+
+    @Nullable
+    Copy get(TableName name) {
+        return copies.get(name);
+    }
+
+    /** Call this before reading the view that it labels. */
+    boolean isStale(Copy copy) {
+        long mirror = mirrorAsOfMillis;
+        return node.nowMillis() - Math.min(mirror, copy.currentAsOfMillis) > STALE_MILLIS;
+    }
+
+    /** Waits for a copy to reach a version or to be gone, and returns it as it is then. */
+    @Nullable
+    Copy await(TableName name, long version, long millis) {
+        long deadline = node.nowMillis() + millis;
+        node.catalog().awaitUntil(() -> copies.containsKey(name), millis);
+        Copy copy = copies.get(name);
+        if (copy != null) {
+            BooleanSupplier reached = () -> {
+                TableView view = copy.view;
+                return (view != null && view.version() >= version) || !copy.equals(copies.get(name));
+            };
+            copy.published.awaitUntil(node.scheduler(), reached, deadline - node.nowMillis());
+        }
+        return copies.get(name);
+    }
+
+    private void passBarrier() {
+        long askedAt = node.nowMillis();
+        node.catalog().sync();
+        mirrorAsOfMillis = askedAt;
+        if (!following) {
+            following = true;
+            node.catalog().list(Placement.FAMILY, "").forEach(placed -> follow(TableName.parse(placed.name())));
+        }
+    }
+
+    private void changed(String key) {
+        if (following && (key.startsWith(Pointer.FAMILY.prefix()) || key.startsWith(Placement.FAMILY.prefix()))) {
+            follow(TableName.parse(key.substring(key.indexOf('/') + 1)));
+        }
+    }
+
+    private void follow(TableName name) {
+        Copy copy = copies.get(name);
+        if (copy == null && wanted(name) != null) {
+            copy = new Copy(name);
+            copies.put(name, copy);
+        }
+        if (copy != null && behind.add(copy)) {
+            copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, mirrorAsOfMillis);
+            Copy lagging = copy;
+            node.scheduler().start("propagate", () -> catchUp(lagging));
+        }
+    }
+
+    /** The pointer that this node should have a copy at, or null if it should have none. */
+    private @Nullable Versioned<Pointer> wanted(TableName name) {
+        if (!node.placement(name).holders().contains(node.id())) {
+            return null;
+        }
+        Versioned<Pointer> pointer = node.pointer(name);
+        return pointer.value() != null && pointer.get().exists() ? pointer : null;
+    }
+
+    private void catchUp(Copy copy) {
+        for (Versioned<Pointer> target = wanted(copy.name); ; target = wanted(copy.name)) {
+            if (target == null) {
+                copies.remove(copy.name);
+                unload(copy);
+                break;
+            }
+            if (!copy.damaged.isEmpty()) {
+                dropDamaged(copy);
+            }
+            if (target.generation() == copy.generation) {
+                copy.currentAsOfMillis = Copy.CURRENT;
+                break;
+            }
+            boolean done = copy.view == null ? firstLoads.with(() -> propagate(copy)) : propagate(copy);
+            if (!done) {
+                node.scheduler().sleep(RETRY_MILLIS);
+            }
+        }
+        copy.step = null;
+        behind.remove(copy);
+    }
+
+    private boolean propagate(Copy copy) {
+        long asOf = mirrorAsOfMillis;
+        Versioned<Pointer> target = wanted(copy.name);
+        return target == null
+                || Tasks.attempt("propagate", () -> {
+                    new PropagationWorkflow(node, openFiles, copy, target.get()).run();
+                    copy.generation = target.generation();
+                    copy.currentAsOfMillis = asOf;
+                    copy.published.raise();
+                });
+    }
+
+    private void dropDamaged(Copy copy) {
+        Map<FileRef, KeyedFile> sound = new HashMap<>(copy.files);
+        copy.damaged.stream().filter(file -> sound.remove(file) != null).forEach(openFiles::release);
+        copy.damaged = List.of();
+        copy.files = sound;
+        copy.view = null;
+        copy.generation = 0;
+    }
+
+    private void unload(Copy copy) {
+        copy.view = null;
+        copy.files.keySet().forEach(openFiles::release);
+        copy.files = Map.of();
+        copy.generation = 0;
+        copy.published.raise();
+    }
+
+    private boolean stage(Staging.Stage stage) {
+        staged.add(stage);
+        node.await(openFiles.acquire(stage.file()));
+        return true;
+    }
+
+    private void tidy() {
+        staged.removeIf(stage -> {
+            Copy copy = copies.get(stage.table());
+            boolean over = node.catalog().revision() >= stage.guard().generation()
+                    && !node.catalog().has(stage.guard().key())
+                    && (copy == null || !isOnOlderSnapshot(copy, stage));
+            if (over) {
+                openFiles.release(stage.file());
+            }
+            return over;
+        });
+        if (following && !ready && behind.stream().allMatch(copy -> copy.view != null)) {
+            ready = true;
+            disk.deleteLeftovers();
+        }
+    }
+
+    /** A copy that is still on its way may be about to use a staged file. */
+    private boolean isOnOlderSnapshot(Copy copy, Staging.Stage stage) {
+        return behind.contains(copy) && !copy.files.containsKey(stage.file());
+    }
+
+    /** A copy with a bad file stops answering until it has been fetched again. */
+    private void scrub() {
+        for (FileRef bad : node.await(disk.scrub())) {
+            staged.removeIf(stage -> {
+                if (stage.file().equals(bad)) {
+                    openFiles.release(bad);
+                }
+                return stage.file().equals(bad);
+            });
+            for (Copy copy : copies.values()) {
+                if (copy.files.containsKey(bad)) {
+                    copy.damaged =
+                            Stream.concat(copy.damaged.stream(), Stream.of(bad)).toList();
+                    copy.view = null;
+                    follow(copy.name);
+                }
+            }
+        }
+    }
+
+    private Lagging describe(Copy copy) {
+        TableView view = copy.view;
+        Pointer pointer = node.pointer(copy.name).value();
+        return new Lagging(
+                copy.name.toString(),
+                view == null ? 0 : view.version(),
+                pointer == null ? 0 : pointer.version(),
+                copy.step == null ? "queued" : copy.step.name().toLowerCase(Locale.ROOT),
+                view == null ? 0 : Math.max(0, node.nowMillis() - copy.currentAsOfMillis));
+    }
+}

@@ -1,0 +1,45 @@
+package almanac.engine.serve;
+
+import almanac.engine.TableName;
+import almanac.engine.task.Signal;
+import almanac.format.Base;
+import almanac.format.FileRef;
+import almanac.format.KeyedFile;
+import almanac.format.TableView;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One table on one serving node. Tasks write it; lookups on any thread read its two volatile fields. */
+final class Copy {
+    static final long CURRENT = Long.MAX_VALUE;
+
+    final TableName name;
+    final Signal published = new Signal();
+
+    /** Null until the first snapshot is loaded. */
+    volatile @Nullable TableView view;
+
+    /** When the copy was last known to have all that was committed, or {@link #CURRENT} if it is level with the mirror. */
+    volatile long currentAsOfMillis = Long.MIN_VALUE / 2;
+
+    long generation;
+
+    @Nullable
+    FileRef baseFile;
+
+    Base base = Base.NONE;
+    Map<FileRef, KeyedFile> files = Map.of();
+    /** Files that went bad on the disk, and that the workflow has yet to drop. */
+    List<FileRef> damaged = List.of();
+
+    /** Null while no workflow runs. */
+    PropagationWorkflow.@Nullable Step step;
+
+    /** What each layer adds to the count of rows, by its first file, as far as someone has asked. */
+    Map<KeyedFile, Long> rowsAdded = Map.of();
+
+    Copy(TableName name) {
+        this.name = name;
+    }
+}

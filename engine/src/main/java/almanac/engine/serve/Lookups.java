@@ -1,0 +1,162 @@
+package almanac.engine.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.cluster.Call;
+import almanac.format.Keys;
+import almanac.format.Rows;
+import almanac.format.TableView;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers lookups from this node's copy, or from another node's if it has none. */
+public final class Lookups {
+    public static final long MAX_WAIT_MILLIS = 2000;
+    private static final int MAX_ANSWER_BYTES = 64 << 20;
+    private static final int MAX_WAITING = 20_000;
+
+    /** A copy short of {@code minVersion} waits up to {@code waitMillis}. */
+    public record Lookup(TableName table, Keys keys, long minVersion, long waitMillis) implements Call<Answer> {
+        @Override
+        public Class<Answer> replyType() {
+            return Answer.class;
+        }
+    }
+
+    private final Node node;
+    private final @Nullable Copies copies;
+    private int waiting;
+
+    /** {@code copies} is null on a node that doesn't serve. */
+    public Lookups(Node node, @Nullable Copies copies) {
+        this.node = node;
+        this.copies = copies;
+    }
+
+    public void start() {
+        node.calls().answer(Lookup.class, lookup -> bounded(() -> fromOwnCopy(lookup, lookup.waitMillis())));
+    }
+
+    /** The fast path: any thread, no lock. Null means that {@link #lookup} must do it. */
+    public @Nullable Answer tryHere(TableName table, Keys keys, long minVersion) {
+        Copy copy = copies == null ? null : copies.get(table);
+        if (copy == null) {
+            return null;
+        }
+        boolean stale = requireNonNull(copies).isStale(copy);
+        TableView view = copy.view;
+        if (view == null || view.version() < minVersion) {
+            return null;
+        }
+        Rows rows;
+        try {
+            rows = view.lookup(keys, MAX_ANSWER_BYTES);
+        } catch (IllegalStateException unmapped) {
+            // This thread was held up for so long that the view's files are gone.
+            return null;
+        }
+        if (rows == null) {
+            throw ErrorCode.TOO_LARGE.because(
+                    "These rows hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
+        }
+        return new Answer(view.version(), stale, node.id(), view.schema(), rows);
+    }
+
+    /** Waits and forwards as needed. Tasks only. */
+    public Answer lookup(Lookup lookup) {
+        return bounded(() -> {
+            long deadline = node.nowMillis() + Math.min(lookup.waitMillis(), MAX_WAIT_MILLIS);
+            requireTable(lookup.table());
+            List<String> holders = holdersInOrder(lookup.table());
+            for (String holder : holders) {
+                long left = Math.max(0, deadline - node.nowMillis());
+                try {
+                    return holder.equals(node.id())
+                            ? fromOwnCopy(lookup, left)
+                            : node.members()
+                                    .call(
+                                            holder,
+                                            new Lookup(lookup.table(), lookup.keys(), lookup.minVersion(), left),
+                                            left + 1000);
+                } catch (AlmanacException e) {
+                    if (e.code() != ErrorCode.UNAVAILABLE) {
+                        throw e;
+                    }
+                }
+            }
+            requireTable(lookup.table());
+            throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");
+        });
+    }
+
+    /** "No such table" is said only after a barrier. */
+    private void requireTable(TableName table) {
+        if (!node.catalog().hasSynced() || !exists(table)) {
+            node.catalog().sync();
+            if (!exists(table)) {
+                throw table.notFound();
+            }
+        }
+    }
+
+    private boolean exists(TableName table) {
+        Pointer pointer = node.pointer(table).value();
+        return pointer != null && pointer.exists();
+    }
+
+    /** This node first if its copy is loaded, and last if it is still loading. Otherwise each node has its favourite. */
+    private List<String> holdersInOrder(TableName table) {
+        List<String> holders = new ArrayList<>(node.placement(table).holders());
+        boolean holds = holders.remove(node.id());
+        Collections.rotate(holders, node.id().hashCode());
+        holders = node.members().liveFirst(holders);
+        if (holds && copies != null) {
+            Copy copy = copies.get(table);
+            boolean loadsSoon = copies.isReady() && node.pointer(table).get().freshBytes() > 0;
+            holders.add((copy != null && copy.view != null) || loadsSoon ? 0 : holders.size(), node.id());
+        }
+        return holders;
+    }
+
+    private Answer fromOwnCopy(Lookup lookup, long waitMillis) {
+        Answer answer = tryHere(lookup.table(), lookup.keys(), lookup.minVersion());
+        if (answer != null) {
+            return answer;
+        }
+        Copy copy = copies == null ? null : copies.await(lookup.table(), lookup.minVersion(), waitMillis);
+        TableView view = copy == null ? null : copy.view;
+        answer = tryHere(lookup.table(), lookup.keys(), lookup.minVersion());
+        if (answer != null) {
+            return answer;
+        }
+        if (view == null) {
+            throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " has no copy of " + lookup.table() + " yet.");
+        }
+        throw ErrorCode.VERSION_NOT_REACHED
+                .because("The copy on " + node.id() + " is at version " + view.version() + ", short of "
+                        + lookup.minVersion() + ". Try again, or ask another node.")
+                .with("version", view.version())
+                .with("copy", node.id());
+    }
+
+    private Answer bounded(Supplier<Answer> work) {
+        if (waiting >= MAX_WAITING) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because(
+                    "Too many lookups are waiting on node " + node.id() + ". Try again.");
+        }
+        waiting++;
+        try {
+            return work.get();
+        } finally {
+            waiting--;
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package almanac.engine.storage;
+
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.Scheduler;
+import almanac.format.FileLayout;
+import almanac.format.FileRef;
+import almanac.format.Fragment;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.KeyedFile;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.Slice;
+import almanac.format.Value;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Applies the merge rule to layers that are in the store: for given keys, or for a slice. */
+public final class LayerReader {
+    private static final int PROBES_AT_ONCE = 4096;
+    /** Two ranged gets cost about as much as reading this much more of a whole file. */
+    private static final int PROBE_BYTES = 16 << 10;
+
+    private final Scheduler scheduler;
+    private final StoredFiles files;
+
+    public LayerReader(Scheduler scheduler, StoredFiles files) {
+        this.scheduler = scheduler;
+        this.files = files;
+    }
+
+    /** For each key that any layer holds, the newest layer's value. */
+    public Map<Key, Value> find(List<Layer> layers, Collection<Key> keys, Lane lane) {
+        Map<Key, Value> found = new HashMap<>();
+        if (keys.isEmpty()) {
+            return found;
+        }
+        // Starts all the small reads at once, so that a cold table costs one round trip and not one a layer.
+        for (Layer layer : layers) {
+            FileRef first = layer.files().files().getFirst();
+            if (layer.files().partitionBits() == 0 && files.isSmall(first)) {
+                files.read(first, lane);
+            }
+        }
+        List<Key> open = new ArrayList<>(keys);
+        Collections.sort(open);
+        for (Layer layer : layers) {
+            findIn(layer, open, lane, found);
+            open.removeIf(found::containsKey);
+        }
+        return found;
+    }
+
+    /** A cursor over a slice that lies within one file of each layer: see {@link Slice#bitsFor}. */
+    public MergeCursor open(List<Layer> layers, KeyHash hash, Slice slice, Lane lane) {
+        List<CompletableFuture<Fragment>> reads = new ArrayList<>();
+        for (Layer layer : layers) {
+            FileRef file = layer.files().fileFor(slice.firstHash());
+            reads.add(fragment(layer, file, slice.firstHash(), slice.lastHash(), lane));
+        }
+        List<Fragment> fragments = new ArrayList<>();
+        reads.forEach(read -> fragments.add(scheduler.await(read)));
+        return new MergeCursor(fragments, hash, slice);
+    }
+
+    /** The keys are sorted, so those of one file are adjacent. */
+    private void findIn(Layer layer, List<Key> keys, Lane lane, Map<Key, Value> found) {
+        List<Key> probes = new ArrayList<>();
+        for (int from = 0, to = 0; from < keys.size(); from = to) {
+            FileRef file = layer.files().fileFor(keys.get(from).hash());
+            while (to < keys.size()
+                    && layer.files().fileFor(keys.get(to).hash()).equals(file)) {
+                to++;
+            }
+            if (files.isSmall(file) || (lane == Lane.BULK && (long) (to - from) * PROBE_BYTES > file.length())) {
+                KeyedFile whole = KeyedFile.of(scheduler.await(files.read(file, lane)));
+                for (Key key : keys.subList(from, to)) {
+                    byte[] value = whole.get(key.hash(), key.bytes());
+                    if (value != null) {
+                        found.put(key, new Value(layer.kind(), value));
+                    }
+                }
+            } else {
+                probes.addAll(keys.subList(from, to));
+            }
+        }
+        for (int from = 0; from < probes.size(); from += PROBES_AT_ONCE) {
+            probe(layer, probes.subList(from, Math.min(probes.size(), from + PROBES_AT_ONCE)), lane, found);
+        }
+    }
+
+    private void probe(Layer layer, List<Key> keys, Lane lane, Map<Key, Value> found) {
+        List<CompletableFuture<Fragment>> buckets = new ArrayList<>();
+        for (Key key : keys) {
+            long hash = key.hash();
+            FileRef file = layer.files().fileFor(hash);
+            long mask = FileLayout.filterMask(hash);
+            CompletableFuture<Long> filter = layer.kind().filtered()
+                    ? files.word(file, layer.layoutOf(file).filterOffset(hash), lane)
+                    : CompletableFuture.completedFuture(mask);
+            buckets.add(filter.thenCompose(word -> (word & mask) == mask
+                    ? rangedFragment(layer, file, hash, hash, lane)
+                    : CompletableFuture.completedFuture(new Fragment(layer.kind(), new byte[0], 0, 0))));
+        }
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] bucket = scheduler.await(buckets.get(index)).bytes();
+            byte[] key = keys.get(index).bytes();
+            long span = KeyedFile.search(MemorySegment.ofArray(bucket), 0, bucket.length, key, 0, key.length);
+            if (span != KeyedFile.ABSENT) {
+                int start = KeyedFile.start(span);
+                byte[] value = Arrays.copyOfRange(bucket, start, start + KeyedFile.length(span));
+                found.put(keys.get(index), new Value(layer.kind(), value));
+            }
+        }
+    }
+
+    private CompletableFuture<Fragment> fragment(Layer layer, FileRef file, long firstHash, long lastHash, Lane lane) {
+        if (!files.isSmall(file)) {
+            return rangedFragment(layer, file, firstHash, lastHash, lane);
+        }
+        FileLayout layout = layer.layoutOf(file);
+        return files.read(file, lane).thenApply(bytes -> {
+            ByteBuffer index = StoredFiles.littleEndian(bytes);
+            int from = index.getInt(layout.indexOffset(layout.bucket(firstHash)));
+            return new Fragment(
+                    layer.kind(), bytes, from, index.getInt(layout.indexOffset(layout.bucket(lastHash) + 1)));
+        });
+    }
+
+    /** Reads the buckets' part of the index, then their records. */
+    private CompletableFuture<Fragment> rangedFragment(
+            Layer layer, FileRef file, long firstHash, long lastHash, Lane lane) {
+        FileLayout layout = layer.layoutOf(file);
+        int start = layout.indexOffset(layout.bucket(firstHash));
+        int end = layout.indexOffset(layout.bucket(lastHash) + 2);
+        return files.range(file, start, end - start, lane)
+                .thenCompose(bytes -> {
+                    ByteBuffer index = StoredFiles.littleEndian(bytes);
+                    int from = index.getInt(0);
+                    return files.range(file, from, index.getInt(bytes.length - Integer.BYTES) - from, lane);
+                })
+                .thenApply(records -> new Fragment(layer.kind(), records, 0, records.length));
+    }
+}

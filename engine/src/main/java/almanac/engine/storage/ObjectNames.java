@@ -1,0 +1,41 @@
+package almanac.engine.storage;
+
+import almanac.engine.Ids;
+import almanac.format.Address;
+import java.util.Locale;
+
+/** The names of objects: {@code kind/owner/sequence}, in hexadecimal. No tenant's text is ever part of one. */
+public final class ObjectNames {
+    public static final String PACKS = "pack/";
+    public static final String SEGMENTS = "segment/";
+
+    private ObjectNames() {}
+
+    public static String packsOf(long claim) {
+        return PACKS + Ids.text(claim) + "/";
+    }
+
+    public static String pack(long claim, int position) {
+        return packsOf(claim) + Ids.text(position);
+    }
+
+    public static String segment(long claim) {
+        return SEGMENTS + Ids.text(claim);
+    }
+
+    public static String prefix(Address.Kind kind) {
+        return kind.name().toLowerCase(Locale.ROOT) + "/";
+    }
+
+    public static String of(Address.Stored address) {
+        return prefix(address.kind()) + Ids.text(address.owner()) + "/" + Ids.text(address.sequence());
+    }
+
+    public static long owner(String name) {
+        return Ids.parse(name.split("/")[1]);
+    }
+
+    public static long sequence(String name) {
+        return Ids.parse(name.split("/")[2]);
+    }
+}

@@ -1,0 +1,27 @@
+package almanac.engine.storage;
+
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.format.Address;
+import almanac.format.FileRef;
+
+/** Saves files as objects of one owner, a claim or an upload. */
+public final class ObjectWriter {
+    private final Node node;
+    private final long owner;
+    private long sequence;
+
+    /** Writers that share an owner have different epochs. */
+    public ObjectWriter(Node node, long owner, int epoch) {
+        this.node = node;
+        this.owner = owner;
+        this.sequence = (long) epoch << 32;
+    }
+
+    public FileRef save(Address.Kind kind, FileRef inline) {
+        Address.Stored address = new Address.Stored(kind, owner, sequence++);
+        byte[] bytes = ((Address.Inline) inline.address()).bytes();
+        node.await(node.store().put(ObjectNames.of(address), bytes, ObjectStore.Lane.BULK));
+        return inline.at(address);
+    }
+}

@@ -1,0 +1,67 @@
+package almanac.engine.task;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loops that run as tasks. */
+public final class Tasks {
+    private static final Logger LOG = LoggerFactory.getLogger(Tasks.class);
+
+    private Tasks() {}
+
+    /** Does the work for each index below {@code count}, some at a time. After a failure it drains, then throws it. */
+    public static void forEach(Scheduler scheduler, int count, int parallelism, IntConsumer work) {
+        int[] next = {0};
+        List<RuntimeException> failures = new ArrayList<>();
+        Supplier<Boolean> worker = () -> {
+            while (next[0] < count && failures.isEmpty()) {
+                try {
+                    work.accept(next[0]++);
+                } catch (RuntimeException e) {
+                    failures.add(e);
+                }
+            }
+            return true;
+        };
+        List<CompletableFuture<Boolean>> others = new ArrayList<>();
+        for (int index = 1; index < Math.min(count, parallelism); index++) {
+            others.add(scheduler.spawn(worker));
+        }
+        worker.get();
+        others.forEach(scheduler::await);
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
+        }
+    }
+
+    /** Runs a step again and again with a pause between. A failed step is tried again like any other. */
+    public static void repeat(Scheduler scheduler, String name, long pauseMillis, Runnable step) {
+        scheduler.start(name, () -> {
+            while (true) {
+                attempt(name, step);
+                scheduler.sleep(pauseMillis);
+            }
+        });
+    }
+
+    /** Runs a step that may be put off, and returns whether it succeeded. Only a bug is worth a warning. */
+    public static boolean attempt(String name, Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (AlmanacException | MissingObjectException e) {
+            LOG.debug("{} was put off: {}", name, e.getMessage());
+        } catch (RuntimeException e) {
+            LOG.warn("{} failed", name, e);
+        }
+        return false;
+    }
+}

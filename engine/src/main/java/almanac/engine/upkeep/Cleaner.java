@@ -1,0 +1,181 @@
+package almanac.engine.upkeep;
+
+import almanac.engine.Ids;
+import almanac.engine.Node;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Writes;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.task.Tasks;
+import almanac.engine.upload.Upload;
+import almanac.format.Address;
+import almanac.format.FileRef;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+
+/**
+ * Deletes what no retained snapshot, open upload or writer in flight can name. Age is never the proof:
+ *
+ * <ul>
+ *   <li>An owner that was listed, and then had no claim or upload record at a barrier, can bring in nothing more.
+ *   <li>If no table or pin named its objects at that barrier, only snapshots from before it do.
+ *   <li>Data files and parts then go at once, because a base lists the earlier ones that history keeps. Segments and
+ *       runs go once the history's horizon has passed that barrier.
+ * </ul>
+ *
+ * <p>Garbage stays garbage, so two cleaners at once, or one that was paused, do no harm.
+ */
+public final class Cleaner {
+    private static final int OWNERS_PER_SWEEP = 10_000;
+    private static final int RELOCATIONS_AT_ONCE = 8;
+
+    private final Node node;
+    private final Writes writes;
+    private final Strays strays;
+    private Marks marks;
+    private long horizonGeneration = -1;
+    private long horizonAtMillis;
+
+    public Cleaner(Node node, Writes writes) {
+        this.node = node;
+        this.writes = writes;
+        this.strays = new Strays(node, writes);
+        this.marks = new Marks(node);
+    }
+
+    public void start() {
+        Tasks.repeat(node.scheduler(), "clean", node.settings().cleaningMillis(), () -> {
+            if (node.members().ranked(Role.BUILD, "cleaner").getFirst().equals(node.id())) {
+                round();
+            } else {
+                marks = new Marks(node);
+            }
+        });
+    }
+
+    private void round() {
+        Map<Long, List<Listed>> packs = Listings.byOwner(node, ObjectNames.PACKS);
+        Map<Long, List<Listed>> lasting = Listings.byOwner(node, ObjectNames.SEGMENTS);
+        Listings.byOwner(node, ObjectNames.prefix(Address.Kind.RUN))
+                .forEach((owner, runs) ->
+                        lasting.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(runs));
+        Map<Long, List<Listed>> bases = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.BASE));
+        Map<Long, List<Listed>> parts = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.PART));
+        if (!advanceHorizon()) {
+            return;
+        }
+
+        // Nothing waits between these reads, so they are of one revision.
+        Catalog catalog = node.catalog();
+        long revision = catalog.revision();
+        Horizon horizon = Horizon.of(catalog);
+        Set<Long> open = openOwners();
+        List<Versioned<Sweep>> sweeps = catalog.list(Sweep.FAMILY, "");
+        List<Versioned<Pointer>> pointers = catalog.list(Pointer.FAMILY, "");
+        List<FileRef> pins = catalog.stream(Claims.Claim.FAMILY, "", "")
+                .map(claim -> claim.get().pinned())
+                .filter(Objects::nonNull)
+                .toList();
+
+        Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
+        delete(parts, owner -> !open.contains(owner));
+        delete(bases, owner -> !open.contains(owner) && !live.bases().contains(owner));
+        Set<Long> unnamed = new TreeSet<>(lasting.keySet());
+        unnamed.removeIf(owner -> open.contains(owner) || live.owners().contains(owner));
+        sweep(sweeps, horizon, lasting, unnamed);
+        condemn(revision, sweeps, unnamed);
+        for (long claim : packs.keySet()) {
+            if (!open.contains(claim)) {
+                Tasks.attempt("fold", () -> Folder.fold(node, claim));
+            }
+        }
+        strays.close();
+        relocate(horizon.relocation().expiredBefore());
+    }
+
+    /** Adds the time that this cleaner saw pass since its own last round. The swap is also the round's barrier. */
+    private boolean advanceHorizon() {
+        Catalog catalog = node.catalog();
+        catalog.sync();
+        Versioned<Horizon> record = catalog.read(Horizon.FAMILY, "");
+        long passedMillis = record.generation() == horizonGeneration ? node.nowMillis() - horizonAtMillis : 0;
+        long revision = catalog.revision();
+        Horizon next = Horizon.of(catalog).advance(passedMillis, revision, node.settings());
+        horizonAtMillis = node.nowMillis();
+        horizonGeneration = -1;
+        if (!catalog.swap(new Transaction().replace(record, next))) {
+            return false;
+        }
+        Versioned<Horizon> written = catalog.read(Horizon.FAMILY, "");
+        horizonGeneration = next.equals(written.value()) ? written.generation() : -1;
+        return true;
+    }
+
+    private Set<Long> openOwners() {
+        Set<Long> open = new HashSet<>();
+        node.catalog().list(Claims.Claim.FAMILY, "").forEach(claim -> open.add(claim.generation()));
+        node.catalog()
+                .list(Upload.FAMILY, "")
+                .forEach(upload -> open.add(upload.get().id()));
+        return open;
+    }
+
+    /** Carries out the sweeps that history has passed. What a pin still names is spared, and condemned anew later. */
+    private void sweep(
+            List<Versioned<Sweep>> sweeps, Horizon horizon, Map<Long, List<Listed>> objects, Set<Long> unnamed) {
+        for (Versioned<Sweep> sweep : sweeps) {
+            if (sweep.get().revision() <= horizon.history().expiredBefore()) {
+                Set<Long> owners = new HashSet<>(sweep.get().owners());
+                delete(objects, owner -> owners.contains(owner) && unnamed.contains(owner));
+                node.catalog().swap(new Transaction().delete(sweep.unchanged()));
+            }
+        }
+    }
+
+    private void condemn(long revision, List<Versioned<Sweep>> sweeps, Set<Long> unnamed) {
+        Set<Long> condemned = new HashSet<>();
+        sweeps.forEach(sweep -> condemned.addAll(sweep.get().owners()));
+        List<Long> owners = unnamed.stream()
+                .filter(owner -> !condemned.contains(owner))
+                .limit(OWNERS_PER_SWEEP)
+                .toList();
+        if (!owners.isEmpty()) {
+            Versioned<Sweep> record = node.catalog().read(Sweep.FAMILY, Ids.text(revision));
+            node.catalog().swap(new Transaction().replace(record, new Sweep(revision, owners)));
+        }
+    }
+
+    /** Moves quiet tables out of old segments, for no longer than a round's pause at a time. */
+    private void relocate(long claimsBefore) {
+        List<TableName> tables = marks.needing(claimsBefore);
+        long deadline = node.nowMillis() + node.settings().cleaningMillis();
+        Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
+            if (node.nowMillis() < deadline) {
+                writes.send(tables.get(index), new Operation.Relocate(claimsBefore));
+            }
+        });
+    }
+
+    private void delete(Map<Long, List<Listed>> objects, LongPredicate garbage) {
+        Listings.delete(
+                node,
+                objects.entrySet().stream()
+                        .filter(owned -> garbage.test(owned.getKey()))
+                        .flatMap(owned -> owned.getValue().stream())
+                        .toList());
+    }
+}

@@ -1,0 +1,171 @@
+package almanac.engine.upkeep;
+
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.cluster.Call;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Writes;
+import almanac.engine.history.History;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.PointerStore;
+import almanac.engine.serve.Staging;
+import almanac.engine.storage.ObjectWriter;
+import almanac.engine.storage.RunWriter;
+import almanac.engine.task.Permits;
+import almanac.engine.upload.Upload;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.Run;
+import almanac.format.Slice;
+import almanac.format.Table;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Merges runs that are too large for a committer, away from the edit path. */
+public final class Compactor {
+    private static final int MERGES_AT_ONCE = 8;
+
+    /** Asks for adjacent runs of a table to be merged. The table had them at {@code generation}. */
+    public record Merge(TableName table, long generation, List<Run> inputs) implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /** Chooses, a slice at a time, the records that a merge keeps. */
+    public interface Sieve {
+        Predicate<MergeCursor> forSlice(List<Layer> layers, Slice slice);
+    }
+
+    private final Node node;
+    private final Writes writes;
+    private final History history;
+    /** Small merges have turns of their own, because edits wait if those fall behind. */
+    private final Permits smallMerges;
+
+    private final Permits largeMerges;
+
+    public Compactor(Node node, Writes writes, History history) {
+        this.node = node;
+        this.writes = writes;
+        this.history = history;
+        this.smallMerges = new Permits(node.scheduler(), MERGES_AT_ONCE);
+        this.largeMerges = new Permits(node.scheduler(), 2);
+    }
+
+    public void start() {
+        node.calls().answer(Merge.class, merge -> {
+            boolean small = Run.bytes(merge.inputs()) <= 4L * node.sizes().sliceBytes();
+            return (small ? smallMerges : largeMerges).with(() -> compact(merge));
+        });
+    }
+
+    /** Merges runs, listed oldest first, into one. */
+    public static Run merge(Node node, List<Run> runs, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
+        List<Layer> layers = Run.layers(runs);
+        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+        RunWriter output = new RunWriter(node, objects, Run.bytes(runs), bits);
+        for (int index = 0; index < 1 << bits; index++) {
+            Slice slice = new Slice(bits, index);
+            Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
+            MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+            node.compute(() -> output.buffer().addAll(cursor, keep));
+            output.endSlice(slice);
+        }
+        return output.finish();
+    }
+
+    private boolean compact(Merge merge) {
+        node.catalog().awaitRevision(merge.generation());
+        Table table = node.table(merge.table());
+        int firstEdit = Collections.indexOfSubList(table.snapshot().edits(), merge.inputs());
+        if (firstEdit < 0 && Collections.indexOfSubList(table.snapshot().outcomes(), merge.inputs()) < 0) {
+            return false;
+        }
+        long purgeThrough = firstEdit == 0 ? forgettableVersion(merge.table(), table) : 0;
+        long expiredBefore =
+                firstEdit < 0 ? Horizon.of(node.catalog()).outcomes().expiredBefore() : 0;
+        Sieve sieve = (layers, slice) -> {
+            Set<Key> purged = needlessDeletions(table, layers, slice, purgeThrough);
+            return at ->
+                    at.version() >= expiredBefore && !(at.kind() == Layer.Kind.DELETES && purged.contains(at.key()));
+        };
+        try (Output output = new Output()) {
+            Run run = merge(node, merge.inputs(), table.hash(), output::objects, sieve);
+            if (firstEdit >= 0 && output.claim != null) {
+                Staging staging = new Staging(node, merge.table(), output.claim.guard());
+                staging.add(run.files());
+                staging.await();
+            }
+            List<PointerStore.Condition> guards = output.claim == null ? List.of() : List.of(output.claim.guard());
+            writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, purgeThrough, guards));
+        }
+        return true;
+    }
+
+    /** No upload that is open, or may yet be opened, has a base before this version. */
+    private long forgettableVersion(TableName name, Table table) {
+        long openBases = node.catalog().stream(Upload.FAMILY, "", "")
+                .filter(upload -> upload.get().table().equals(name))
+                .mapToLong(upload -> upload.get().base())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        long oldest = history.oldestVersion(table);
+        return oldest <= 1 ? 0 : Math.min(openBases, oldest);
+    }
+
+    /** Old deletions of keys that the base doesn't hold. In the oldest run, they hide nothing. */
+    private Set<Key> needlessDeletions(Table table, List<Layer> layers, Slice slice, long through) {
+        Set<Key> keys = new HashSet<>();
+        List<Layer> deletes = layers.stream()
+                .filter(layer -> layer.kind() == Layer.Kind.DELETES)
+                .toList();
+        if (through == 0 || deletes.isEmpty()) {
+            return keys;
+        }
+        MergeCursor cursor = node.layers().open(deletes, table.hash(), slice, Lane.BULK);
+        node.compute(() -> {
+            while (cursor.next()) {
+                if (cursor.version() <= through) {
+                    keys.add(cursor.key());
+                }
+            }
+            return true;
+        });
+        keys.removeAll(node.layers()
+                .find(Table.layers(List.of(), table.base().files()), keys, Lane.BULK)
+                .keySet());
+        return keys;
+    }
+
+    /** Opens a claim only if the output needs objects of its own. */
+    private final class Output implements AutoCloseable {
+        private Claims.@Nullable Held claim;
+        private @Nullable ObjectWriter objects;
+
+        ObjectWriter objects() {
+            if (objects == null) {
+                claim = node.claims().open(null);
+                objects = new ObjectWriter(node, claim.id(), 0);
+            }
+            return objects;
+        }
+
+        @Override
+        public void close() {
+            if (claim != null) {
+                claim.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package almanac.engine.upkeep;
+
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Whole listings of the store, and deletions of any number of objects. */
+final class Listings {
+    private static final int PAGE = 1000;
+
+    private Listings() {}
+
+    /** The objects with a prefix, by owner. */
+    static Map<Long, List<ObjectStore.Listed>> byOwner(Node node, String prefix) {
+        Map<Long, List<ObjectStore.Listed>> objects = new TreeMap<>();
+        String after = "";
+        while (true) {
+            List<ObjectStore.Listed> page = node.await(node.store().list(prefix, after, PAGE));
+            if (page.isEmpty()) {
+                return objects;
+            }
+            for (ObjectStore.Listed object : page) {
+                objects.computeIfAbsent(ObjectNames.owner(object.name()), _ -> new ArrayList<>())
+                        .add(object);
+            }
+            after = page.getLast().name();
+        }
+    }
+
+    static void delete(Node node, List<ObjectStore.Listed> objects) {
+        List<String> names = objects.stream().map(ObjectStore.Listed::name).toList();
+        for (int from = 0; from < names.size(); from += PAGE) {
+            node.await(node.store().delete(names.subList(from, Math.min(names.size(), from + PAGE))));
+        }
+    }
+}

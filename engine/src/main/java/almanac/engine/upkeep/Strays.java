@@ -1,0 +1,84 @@
+package almanac.engine.upkeep;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Ids;
+import almanac.engine.Node;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Writes;
+import almanac.engine.upload.Part;
+import almanac.engine.upload.Upload;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Closes the claims and uploads that nobody is working on. That is safe at any time, so guessing wrong only costs work. */
+final class Strays {
+    private static final long ASK_MILLIS = 2000;
+
+    private final Node node;
+    private final Writes writes;
+    /** For each record seen in the last round, how many times in a row its holder hasn't answered. */
+    private Map<String, Integer> silences = new HashMap<>();
+
+    Strays(Node node, Writes writes) {
+        this.node = node;
+        this.writes = writes;
+    }
+
+    void close() {
+        Catalog catalog = node.catalog();
+        Map<String, Integer> seen = new HashMap<>();
+        for (Versioned<Claims.Claim> claim : catalog.list(Claims.Claim.FAMILY, "")) {
+            if (isStray(claim.key(), claim.get().node(), seen)) {
+                catalog.swap(new Transaction().delete(claim.unchanged()));
+            }
+        }
+        for (Versioned<Upload> record : catalog.list(Upload.FAMILY, "")) {
+            Upload upload = record.get();
+            if (upload.resumable()
+                    ? isIdle(record)
+                    : isStray(record.key(), upload.progress().builder(), seen)) {
+                writes.send(upload.table(), new Operation.CloseUpload(upload, record.unchanged(), upload.aborted()));
+            }
+        }
+        silences = seen;
+        deletePartsOfEndedUploads();
+    }
+
+    private boolean isStray(String key, String holder, Map<String, Integer> seen) {
+        Integer before = silences.get(key);
+        seen.put(key, 0);
+        if (before == null) {
+            return false;
+        }
+        try {
+            return !node.members().call(holder, new Claims.Holds(key), ASK_MILLIS);
+        } catch (AlmanacException e) {
+            seen.put(key, before + 1);
+            return before >= 1;
+        }
+    }
+
+    private boolean isIdle(Versioned<Upload> record) {
+        long idleBefore = Horizon.of(node.catalog()).idleUploads().expiredBefore();
+        return record.get().progress().state() == Upload.State.OPEN
+                && record.generation() < idleBefore
+                && Part.all(node.catalog(), record.get().id()).values().stream()
+                        .allMatch(part -> part.generation() < idleBefore);
+    }
+
+    private void deletePartsOfEndedUploads() {
+        Transaction transaction = new Transaction();
+        node.catalog().stream(Part.FAMILY, "", "")
+                .filter(part -> node.catalog().get(Upload.FAMILY, Ids.text(Part.uploadOf(part))) == null)
+                .limit(10_000)
+                .forEach(part -> transaction.delete(part.unchanged()));
+        if (!transaction.isEmpty()) {
+            node.catalog().swap(transaction);
+        }
+    }
+}

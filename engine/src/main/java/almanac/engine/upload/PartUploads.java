@@ -1,0 +1,187 @@
+package almanac.engine.upload;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Outcome;
+import almanac.engine.commit.Request;
+import almanac.engine.commit.Writes;
+import almanac.engine.port.Body;
+import almanac.engine.port.RowSorter;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.List;
+import java.util.NavigableMap;
+
+/** The client's side of an upload in parts: opening it, saving parts, and asking for the commit. */
+public final class PartUploads {
+    private static final int MAX_OPEN_PER_TABLE = 100;
+
+    private record Open(String kind, UploadOptions options) {}
+
+    private record Finish(long upload, int parts) {}
+
+    private final Node node;
+    private final Writes writes;
+    private final UploadLog log;
+    private final RowSorter sorter;
+    private final Spills spills = new Spills();
+    private final Resumer resumer;
+
+    public PartUploads(Node node, Writes writes, UploadLog log, RowSorter sorter) {
+        this.node = node;
+        this.writes = writes;
+        this.log = log;
+        this.sorter = sorter;
+        this.resumer = new Resumer(node, log, sorter, spills);
+    }
+
+    public void start() {
+        resumer.start();
+    }
+
+    public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
+        Intake.checkRoom(node);
+        Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
+        if (node.catalog().stream(Upload.FAMILY, "", "")
+                        .filter(open -> open.get().table().equals(table))
+                        .count()
+                >= MAX_OPEN_PER_TABLE) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because(
+                    "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
+        }
+        return switch (writes.send(table, new Operation.OpenUpload(draft))) {
+            case Outcome.Opened opened -> opened;
+            case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
+            default -> throw Request.keyReused();
+        };
+    }
+
+    /** Returns the part's number of rows once it is saved. */
+    public long putPart(TableName table, long id, int number, Body body, boolean gzip) {
+        if (number < 1 || number > Limits.UPLOAD_PARTS) {
+            throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
+        }
+        node.catalog().sync();
+        Versioned<Upload> record = openRecord(table, id);
+        Upload upload = record.get();
+        Table current = checkedTable(record);
+        Intake.checkRoom(node);
+        SavedBody saved = new SavedBody(node, body, id);
+        try (RowSorter.Source source =
+                node.await(sorter.open(saved, upload.options().dialect(gzip), number))) {
+            Schema schema = likelySchema(upload, current, source.header());
+            RowSorter.Spill rows = node.await(source.spill(schema, current.hash()));
+            try {
+                Part part = saved.finish(gzip);
+                record(table, id, number, part);
+                spills.put(id, number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));
+                return rows.rows();
+            } catch (RuntimeException e) {
+                rows.close();
+                throw e;
+            }
+        }
+    }
+
+    /** Freezes the parts. From then on the upload ends without the client, whatever crashes. */
+    public void commit(TableName table, Caller caller, long id, int parts) {
+        if (parts < 1 || parts > Limits.UPLOAD_PARTS) {
+            throw ErrorCode.INVALID_REQUEST.because("An upload has 1 to " + Limits.UPLOAD_PARTS + " parts.");
+        }
+        log.status(table, id);
+        writes.commit(table, new Operation.BindKey(Request.of(caller, new Finish(id, parts))));
+        node.catalog().update(transaction -> {
+            Versioned<Upload> record = log.record(table, id);
+            Upload upload = record.value();
+            if (upload == null) {
+                return;
+            }
+            if (upload.resumable() && upload.progress().state() == Upload.State.OPEN) {
+                checkParts(id, parts);
+                transaction.replace(
+                        record, upload.at(new Upload.Progress(Upload.State.BUILDING, node.id(), 0, parts, null)));
+            } else if (upload.progress().parts() != parts) {
+                throw ErrorCode.UPLOAD_CLOSED.because("The upload is being committed with other parts.");
+            }
+        });
+        resumer.resumeWhatIsDue();
+    }
+
+    /** Waits for the end of an upload whose commit was accepted. */
+    public UploadResult awaitResult(TableName table, long id) {
+        while (!node.catalog().awaitUntil(() -> log.record(table, id).value() == null, 5000)) {
+            node.catalog().sync();
+        }
+        return log.end(table, id).orThrow();
+    }
+
+    /** The final order of a new table's columns is that of part 1. A part that guessed otherwise is read again. */
+    private Schema likelySchema(Upload upload, Table current, List<String> header) {
+        Spills.Spilled first = spills.peek(upload.id(), 1);
+        boolean alike = first != null
+                && first.header().size() == header.size()
+                && first.schema().missingFrom(header).isEmpty();
+        return upload.schemaFor(current, alike ? requireNonNull(first).header() : header);
+    }
+
+    private void record(TableName table, long id, int number, Part part) {
+        node.catalog().update(transaction -> {
+            Versioned<Part> earlier = node.catalog().read(Part.FAMILY, Part.name(id, number));
+            if (!part.equals(earlier.value())) {
+                transaction.require(openRecord(table, id).unchanged()).replace(earlier, part);
+            }
+        });
+    }
+
+    /** Ends the upload as soon as it is known to be refused. */
+    private Table checkedTable(Versioned<Upload> record) {
+        Upload upload = record.get();
+        Table current = node.table(upload.table());
+        try {
+            upload.check(current);
+            return current;
+        } catch (AlmanacException e) {
+            log.run(record, workflow -> workflow.fail(e.problem()));
+            throw e;
+        }
+    }
+
+    private Versioned<Upload> openRecord(TableName table, long id) {
+        Versioned<Upload> record = log.record(table, id);
+        Upload upload = record.value();
+        if (upload == null) {
+            Problem problem = log.end(table, id).problem();
+            if (problem != null && problem.code().isRefusal()) {
+                throw new AlmanacException(problem);
+            }
+        }
+        if (upload == null || !upload.resumable() || upload.progress().state() != Upload.State.OPEN) {
+            throw ErrorCode.UPLOAD_CLOSED.because("The upload takes no more parts. Start a new one.");
+        }
+        return record;
+    }
+
+    private void checkParts(long id, int parts) {
+        NavigableMap<Integer, Versioned<Part>> saved = Part.all(node.catalog(), id);
+        for (int number = 1; number <= parts; number++) {
+            if (!saved.containsKey(number)) {
+                throw ErrorCode.MISSING_PART
+                        .because("Part " + number + " hasn't been saved. Send it, then commit again.")
+                        .with("part", number);
+            }
+        }
+        if (saved.size() > parts) {
+            throw ErrorCode.INVALID_REQUEST.because("Part " + saved.lastKey() + " was sent, but the commit names only "
+                    + parts + ". Commit them all, or start a new upload.");
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package almanac.engine.upload;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Family;
+import almanac.engine.commit.Outcome;
+import almanac.engine.commit.Request;
+import almanac.engine.history.History;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record of an upload or a restore that hasn't ended. It is also the claim on the upload's objects. Its end deletes
+ * it, and is saved among the table's outcomes.
+ *
+ * @param overwrite whether the file replaces edits at or before the base
+ */
+public record Upload(
+        long id,
+        TableName table,
+        Kind kind,
+        Request request,
+        UploadOptions options,
+        boolean overwrite,
+        long base,
+        Progress progress) {
+    public static final Family<Upload> FAMILY = Family.of("upload/", Upload.class);
+
+    public enum Kind {
+        /** Lives and dies with its request; a retry is a new upload with the same base. */
+        ONE_REQUEST,
+        IN_PARTS,
+        RESTORE
+    }
+
+    public enum State {
+        OPEN,
+        BUILDING,
+        STAGING,
+        COMMITTED,
+        REFUSED,
+        ABORTED
+    }
+
+    /**
+     * The workflow's checkpoint.
+     *
+     * @param epoch rises each time that a builder takes the upload on
+     * @param parts how many the client committed
+     * @param built the saved data files, from {@code STAGING} on
+     */
+    public record Progress(
+            State state,
+            String builder,
+            int epoch,
+            int parts,
+            @Nullable Replacement built) {}
+
+    /** Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. */
+    public static boolean bindsKey(Outcome.Ended end) {
+        Problem problem = end.problem();
+        return problem == null
+                || switch (problem.code()) {
+                    case CONFLICT, SCHEMA_MISMATCH, TABLE_NOT_FOUND, INVALID_BASE, VERSION_EXPIRED, VERSION_NOT_FOUND ->
+                        true;
+                    default -> false;
+                };
+    }
+
+    public boolean resumable() {
+        return kind == Kind.IN_PARTS;
+    }
+
+    public boolean isRestore() {
+        return kind == Kind.RESTORE;
+    }
+
+    /** Whether this upload's end is the outcome of its request. */
+    public boolean bindsKey() {
+        return !resumable() && !options.dryRun();
+    }
+
+    /** With its base: the declared one, or else the given one. */
+    public Upload from(long version) {
+        long chosen = Objects.requireNonNullElse(options.base(), version);
+        return new Upload(id, table, kind, request, options, overwrite, chosen, progress);
+    }
+
+    Upload at(Progress next) {
+        return new Upload(id, table, kind, request, options, overwrite, base, next);
+    }
+
+    public Outcome.Ended aborted() {
+        Problem why = ErrorCode.UPLOAD_CLOSED
+                .because("The upload was aborted. Start a new one.")
+                .problem();
+        return Outcome.Ended.without(this, State.ABORTED, why, null);
+    }
+
+    /** Throws the refusal, if there is one, of the upload's base at its opening. */
+    public void checkOpening(Table current, History history) {
+        if (base > current.version()) {
+            throw ErrorCode.INVALID_BASE.because("The base " + base + " is above the table's version, "
+                    + current.version() + ". Give the version that the file was made from.");
+        }
+        if (options.base() != null && Math.max(1, base) < history.oldestVersion(current)) {
+            throw expired();
+        }
+        check(current);
+        if (!options.create() && !current.exists()) {
+            throw table.notFound();
+        }
+    }
+
+    /** Throws the refusal, if there is one, that follows from what was committed after the base. */
+    public void check(Table current) {
+        if (current.base().replacedAt() > base) {
+            throw conflict(
+                    current,
+                    "The table was replaced, restored or dropped at version "
+                            + current.base().replacedAt() + ", after the base " + base
+                            + ". Start again from the current version.");
+        }
+        if (options.refuses() && current.version() > base) {
+            throw conflict(
+                    current,
+                    "The table was edited after the base " + base
+                            + ". Start again from the current version, or keep those edits with on_conflict=rebase.");
+        }
+        if (base < current.snapshot().purgedThrough()) {
+            throw expired();
+        }
+    }
+
+    /** Throws the refusal, if there is one, of a change to these columns. */
+    public void checkColumns(Table current, Schema uploaded) {
+        if (!current.exists() || current.schema().hasShapeOf(uploaded)) {
+            return;
+        }
+        Schema schema = current.schema();
+        if (!Schema.fold(schema.key()).equals(Schema.fold(uploaded.key()))) {
+            // A restore brings its own key, unless there are edits to rebase onto it.
+            if (isRestore() && current.version() == base) {
+                return;
+            }
+            throw conflict(
+                    current,
+                    "The table's key column is " + Problem.quote(schema.key()) + ", not "
+                            + Problem.quote(uploaded.key()) + ". To change the key, drop the table first.");
+        }
+        if (!options.allowSchemaChange()) {
+            throw mismatch(schema, uploaded.columns());
+        }
+    }
+
+    /** The columns that the table gets from a header: those that it has keep their order and spelling. */
+    Schema schemaFor(Table current, List<String> header) {
+        List<String> columns = new ArrayList<>();
+        if (current.exists()) {
+            current.schema().columns().stream()
+                    .filter(column -> Schema.indexOf(header, column) >= 0)
+                    .forEach(columns::add);
+        }
+        header.stream()
+                .filter(name -> Schema.indexOf(columns, name) < 0)
+                .toList()
+                .forEach(columns::add);
+        String key = Objects.requireNonNullElse(
+                options.key(), current.exists() ? current.schema().key() : header.getFirst());
+        int keyIndex = Schema.indexOf(columns, key);
+        if (keyIndex < 0 && current.exists() && Schema.indexOf(current.schema().columns(), key) >= 0) {
+            throw options.allowSchemaChange()
+                    ? conflict(current, "The file lacks the key column " + Problem.quote(key) + ".")
+                    : mismatch(current.schema(), header);
+        }
+        if (keyIndex < 0) {
+            throw ErrorCode.UNKNOWN_COLUMN.because("The key " + Problem.quote(key)
+                    + " is not among the file's columns, " + Problem.quote(header) + ".");
+        }
+        Schema schema = new Schema(columns, keyIndex);
+        checkColumns(current, schema);
+        return schema;
+    }
+
+    static AlmanacException conflict(Table current, String message) {
+        return ErrorCode.CONFLICT.because(message).with("version", current.version());
+    }
+
+    private static AlmanacException mismatch(Schema schema, List<String> header) {
+        List<String> missing = schema.missingFrom(header);
+        List<String> added = new Schema(header, 0).missingFrom(schema.columns());
+        return ErrorCode.SCHEMA_MISMATCH.because("The file's columns differ from the table's:"
+                + (missing.isEmpty() ? "" : " it lacks " + Problem.quote(missing) + ";")
+                + (added.isEmpty() ? "" : " it adds " + Problem.quote(added) + ";")
+                + " fix the header, or change the table's columns with allow_schema_change=true.");
+    }
+
+    private AlmanacException expired() {
+        return ErrorCode.VERSION_EXPIRED.because(
+                "The base " + base + " is older than the table's history. Start again from the current version.");
+    }
+}

@@ -1,0 +1,154 @@
+package almanac.engine.upload;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
+import almanac.engine.Node;
+import almanac.engine.Page;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Outcome;
+import almanac.engine.commit.Remembered;
+import almanac.engine.commit.Request;
+import almanac.engine.commit.Writes;
+import almanac.engine.history.History;
+import almanac.engine.history.Scans;
+import almanac.engine.port.ObjectStore;
+import almanac.format.Fate;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Opens uploads, and tells what became of them. */
+public final class UploadLog {
+    private static final int MAX_OPEN_PER_NODE = 1024;
+
+    /** An edited row of an upload's report. */
+    public record ReportedRow(String key, Schema schema, Fate fate) {}
+
+    private final Node node;
+    private final Writes writes;
+    private final Map<Long, UploadWorkflow> running = new HashMap<>();
+
+    public UploadLog(Node node, Writes writes) {
+        this.node = node;
+        this.writes = writes;
+    }
+
+    public UploadStatus status(TableName table, long id) {
+        node.catalog().sync();
+        Upload upload = record(table, id).value();
+        if (upload == null) {
+            Outcome.Ended end = end(table, id);
+            return new UploadStatus(id, end.state(), end.base(), List.of(), UploadStatus.Work.NONE, end);
+        }
+        UploadWorkflow workflow = running.get(id);
+        UploadStatus.Work work = workflow == null ? UploadStatus.Work.NONE : workflow.work();
+        Upload.State state = upload.progress().state();
+        if (work.files() > 0) {
+            state = work.filesDone() < work.files() ? Upload.State.BUILDING : Upload.State.STAGING;
+        }
+        return new UploadStatus(
+                id,
+                state,
+                upload.base(),
+                List.copyOf(Part.all(node.catalog(), id).keySet()),
+                work,
+                null);
+    }
+
+    /** The rows that an upload rebased, kept or overwrote. */
+    public Page<ReportedRow> report(TableName table, long id, @Nullable String cursor, int limit) {
+        Outcome.Ended end = status(table, id).end();
+        Schema schema = end == null ? null : end.schema();
+        if (end == null || schema == null) {
+            return new Page<>(List.of(), null);
+        }
+        long fromHash = cursor == null ? 0 : Page.numbers(cursor, 1)[0];
+        KeyHash hash = node.table(table).hash();
+        return History.unlessExpired(() -> Scans.page(
+                node,
+                Run.layers(end.report()),
+                hash,
+                fromHash,
+                limit,
+                at -> new ReportedRow(at.key().text(), schema, Fate.decode(at.value())),
+                Page::cursor));
+    }
+
+    /** Aborts an upload unless it has ended, and returns its end. */
+    public Outcome.Ended abort(TableName table, long id) {
+        node.catalog().sync();
+        for (Versioned<Upload> record = record(table, id); record.value() != null; record = record(table, id)) {
+            writes.send(
+                    table,
+                    new Operation.CloseUpload(
+                            record.get(), record.unchanged(), record.get().aborted()));
+            node.catalog().sync();
+        }
+        return end(table, id);
+    }
+
+    /** The uploads that this node is working on. */
+    public int runningCount() {
+        return running.size();
+    }
+
+    Upload draft(TableName table, Upload.Kind kind, Request request, UploadOptions options) {
+        if (running.size() >= MAX_OPEN_PER_NODE) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many uploads are running. Try again shortly.");
+        }
+        // The table's default may have changed a moment ago, and decides whether edits are lost.
+        if (options.base() == null && options.overwriteEdits() == null) {
+            node.catalog().sync();
+        }
+        Upload.Progress progress = new Upload.Progress(Upload.State.OPEN, node.id(), 0, 0, null);
+        boolean overwrite = options.overwrites(node.placement(table));
+        return new Upload(Ids.next(node.scheduler()), table, kind, request, options, overwrite, 0, progress);
+    }
+
+    /** The upload's record in the mirror. Another table's upload is as good as none. */
+    Versioned<Upload> record(TableName table, long id) {
+        Versioned<Upload> record = node.catalog().read(Upload.FAMILY, Ids.text(id));
+        if (record.value() != null && !record.get().table().equals(table)) {
+            throw notFound();
+        }
+        return record;
+    }
+
+    /** The end of an upload whose record is gone from the mirror. */
+    Outcome.Ended end(TableName name, long id) {
+        Table table = node.table(name);
+        Key key = Remembered.keyOfUpload(table.hash(), id);
+        Value value = node.layers()
+                .find(Run.layers(table.snapshot().outcomes()), List.of(key), ObjectStore.Lane.PROMPT)
+                .get(key);
+        if (value != null && Remembered.decode(value).outcome() instanceof Outcome.Ended end) {
+            return end;
+        }
+        throw notFound();
+    }
+
+    <T> T run(Versioned<Upload> record, Function<UploadWorkflow, T> attempt) {
+        UploadWorkflow workflow = new UploadWorkflow(node, writes, record);
+        running.put(record.get().id(), workflow);
+        try {
+            return attempt.apply(workflow);
+        } finally {
+            running.remove(record.get().id(), workflow);
+        }
+    }
+
+    private static AlmanacException notFound() {
+        return ErrorCode.UPLOAD_NOT_FOUND.because("This table has no such upload, or no longer remembers it.");
+    }
+}

@@ -1,0 +1,20 @@
+package almanac.engine.upload;
+
+import almanac.engine.commit.Outcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where an upload is.
+ *
+ * @param parts the numbers of the parts that are saved, until it ends
+ * @param end once it has ended
+ */
+public record UploadStatus(
+        long upload, Upload.State state, long base, List<Integer> parts, Work work, Outcome.@Nullable Ended end) {
+
+    /** Data files built so far, and in all. Both are 0 until building starts. */
+    public record Work(int filesDone, int files) {
+        static final Work NONE = new Work(0, 0);
+    }
+}

@@ -1,0 +1,191 @@
+package almanac.engine.upload;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Outcome;
+import almanac.engine.commit.Writes;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.PointerStore;
+import almanac.engine.port.RowSorter;
+import almanac.engine.serve.Staging;
+import almanac.engine.storage.ObjectWriter;
+import almanac.engine.task.Tasks;
+import almanac.engine.upkeep.Compactor;
+import almanac.format.Address;
+import almanac.format.FileRef;
+import almanac.format.FileSet;
+import almanac.format.Layer;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One builder's attempt at an upload whose rows have all arrived. What happens to an upload:
+ *
+ * <ol>
+ *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, and its rows are sorted as they arrive.
+ *   <li><b>Build</b>: the rows become data files, each saved and then fetched by the copies, while edits flow on.
+ *   <li><b>Stage</b>: the table's edits are rebased onto the new files, and the copies finish fetching.
+ *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
+ * </ol>
+ *
+ * <p>Each swap requires the record's generation, so an attempt that was overtaken can't commit.
+ */
+final class UploadWorkflow {
+    private static final int MAX_ROUNDS = 6;
+    /** A round this quick leaves the committer so few edits that it needn't be followed by another. */
+    private static final long QUICK_ROUND_MILLIS = 50;
+
+    private final Node node;
+    private final Writes writes;
+    private final ObjectWriter objects;
+    private final Staging staging;
+    private Upload upload;
+    private PointerStore.Condition guard;
+    private @Nullable String digest;
+    private int files;
+    private int filesDone;
+
+    UploadWorkflow(Node node, Writes writes, Versioned<Upload> record) {
+        this.node = node;
+        this.writes = writes;
+        this.upload = record.get();
+        this.guard = record.unchanged();
+        this.objects = new ObjectWriter(node, upload.id(), upload.progress().epoch());
+        this.staging = new Staging(node, upload.table(), guard);
+    }
+
+    Upload upload() {
+        return upload;
+    }
+
+    UploadStatus.Work work() {
+        return new UploadStatus.Work(filesDone, files);
+    }
+
+    /** Notes the digest of a file that came in one request. */
+    void setDigest(String fileDigest) {
+        digest = fileDigest;
+    }
+
+    /** The table as it is now. Throws if the upload has no chance any more, so that no work is wasted on it. */
+    Table checkedTable() {
+        if (!node.catalog().holds(guard)) {
+            throw overtaken();
+        }
+        Table table = node.table(upload.table());
+        upload.check(table);
+        return table;
+    }
+
+    Replacement build(RowSorter sorter, Schema schema, List<RowSorter.Spill> spills) {
+        checkSize(spills);
+        RowSorter.Sort sort = sorter.sort(spills, upload.options().duplicates());
+        files = 1 << sort.partitionBits();
+        FileRef[] data = new FileRef[files];
+        Tasks.forEach(node.scheduler(), files, sort.parallelism(), partition -> {
+            checkedTable();
+            FileRef file = FileRef.inlineKeyed(node.await(sort.file(partition)));
+            boolean fitsPack = files == 1 && node.sizes().inlineBytes() >= file.length();
+            data[partition] = fitsPack ? file : objects.save(Address.Kind.BASE, file);
+            staging.add(List.of(data[partition]));
+            filesDone++;
+        });
+        Replacement built = new Replacement(schema, new FileSet(List.of(data)), List.of());
+        if (upload.resumable() && data[0].address() instanceof Address.Stored) {
+            checkpoint(built);
+        }
+        return built;
+    }
+
+    /** Takes on another version's rows. Its data files are shared; what lies in packs and runs is copied. */
+    Replacement borrow(Table source) {
+        FileSet data = source.base()
+                .files()
+                .map(file -> file.address() instanceof Address.Packed
+                        ? FileRef.inline(node.await(node.files().readOnce(file, ObjectStore.Lane.BULK)), file.rows())
+                        : file);
+        Run carried =
+                Compactor.merge(node, source.snapshot().edits(), source.hash(), () -> objects, (_, _) -> _ -> true);
+        staging.add(carried.files());
+        return new Replacement(source.schema(), data, carried.isEmpty() ? List.of() : List.of(carried));
+    }
+
+    Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
+        Rebaser rebaser = new Rebaser(node, upload, replacement, () -> objects);
+        Table table = checkedTable();
+        Rebased rebased = rebaser.advance(table, Rebased.NOTHING);
+        if (upload.options().dryRun()) {
+            List<Layer> after = Table.layers(rebased.editsOver(replacement), replacement.data());
+            Preview preview = Preview.compare(node, table, replacement.schema(), after);
+            UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
+            return close(rebased.end(upload, Upload.State.ABORTED, result, replacement, digest));
+        }
+        staging.add(replacement.data().files());
+        for (int round = 1; round < MAX_ROUNDS; round++) {
+            rebased.edits().forEach(run -> staging.add(run.files()));
+            staging.await();
+            long startMillis = node.nowMillis();
+            rebased = rebaser.advance(checkedTable(), rebased);
+            if (node.nowMillis() - startMillis <= QUICK_ROUND_MILLIS) {
+                break;
+            }
+        }
+        List<PointerStore.Condition> guards =
+                Stream.concat(Stream.of(guard), pins.stream()).toList();
+        return writes.send(upload.table(), new Operation.CommitUpload(upload, guards, replacement, rebased, digest));
+    }
+
+    /** Ends the upload because of a problem, unless it has ended otherwise. */
+    Outcome fail(Problem problem) {
+        Upload.State state =
+                problem.code().isRefusal() || upload.resumable() ? Upload.State.REFUSED : Upload.State.ABORTED;
+        return close(Outcome.Ended.without(upload, state, problem, digest));
+    }
+
+    private Outcome close(Outcome.Ended end) {
+        return writes.send(upload.table(), new Operation.CloseUpload(upload, guard, end));
+    }
+
+    private void checkSize(List<RowSorter.Spill> spills) {
+        long rows = spills.stream().mapToLong(RowSorter.Spill::rows).sum();
+        if (rows > Limits.UPLOAD_ROWS
+                || spills.stream().mapToLong(RowSorter.Spill::bytes).sum() > Limits.UPLOAD_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("An upload has at most " + Limits.UPLOAD_ROWS + " rows and "
+                    + (Limits.UPLOAD_BYTES >> 30) + " GiB.");
+        }
+        if (rows == 0 && !upload.options().allowEmpty()) {
+            throw ErrorCode.EMPTY_UPLOAD.because("The file has no rows. To empty the table, add allow_empty=true.");
+        }
+    }
+
+    private void checkpoint(Replacement built) {
+        Upload.Progress was = upload.progress();
+        Upload next =
+                upload.at(new Upload.Progress(Upload.State.STAGING, was.builder(), was.epoch(), was.parts(), built));
+        String name = Ids.text(upload.id());
+        node.catalog()
+                .swap(new Transaction()
+                        .replace(new Versioned<>(Upload.FAMILY, name, guard.generation(), upload), next));
+        Versioned<Upload> record = node.catalog().read(Upload.FAMILY, name);
+        if (record.value() == null || !record.get().progress().equals(next.progress())) {
+            throw overtaken();
+        }
+        upload = next;
+        guard = record.unchanged();
+    }
+
+    static AlmanacException overtaken() {
+        return ErrorCode.UNAVAILABLE.because("The upload was aborted, or taken over by another node. Try again.");
+    }
+}

@@ -1,0 +1,176 @@
+package almanac.engine.upload;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Outcome;
+import almanac.engine.commit.Request;
+import almanac.engine.commit.Writes;
+import almanac.engine.history.History;
+import almanac.engine.port.Body;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.RowSorter;
+import almanac.format.FileSet;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Uploads and restores that begin and end within one request. */
+public final class Uploads {
+    private static final long CHECK_MILLIS = 250;
+    /** A refusal waits this long for the rest of the file, so that it can tell a retry from another request. */
+    private static final long DIGEST_MILLIS = 500;
+
+    private record Replace(String kind, UploadOptions options) {}
+
+    private record Restore(long version, long undo, UploadOptions options) {}
+
+    private final Node node;
+    private final Writes writes;
+    private final UploadLog log;
+    private final History history;
+    private final RowSorter sorter;
+
+    public Uploads(Node node, Writes writes, UploadLog log, History history, RowSorter sorter) {
+        this.node = node;
+        this.writes = writes;
+        this.log = log;
+        this.history = history;
+        this.sorter = sorter;
+    }
+
+    public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, boolean gzip) {
+        Request request = Request.of(caller, new Replace("replace", options));
+        Upload draft = log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
+        try (Intake intake = new Intake(node, sorter, body, options.dialect(gzip), 1)) {
+            Outcome.Ended end = attempt(draft, workflow -> {
+                try {
+                    return buildAndCommit(workflow, intake);
+                } catch (AlmanacException e) {
+                    if (e.code().isRefusal()) {
+                        intake.digestWithin(DIGEST_MILLIS).ifPresent(workflow::setDigest);
+                    }
+                    throw e;
+                }
+            });
+            if (end.upload() != draft.id()
+                    && end.digest() != null
+                    && !end.digest().equals(intake.digest())) {
+                throw Request.keyReused();
+            }
+            return end.orThrow();
+        }
+    }
+
+    /** Commits the rows and columns of an earlier version as a new one. */
+    public UploadResult restore(
+            TableName table, Caller caller, long version, @Nullable Long base, @Nullable Boolean refuse) {
+        return restore(table, caller, new Restore(version, 0, UploadOptions.ofRestore(base, refuse)));
+    }
+
+    /** Restores the version before an upload, and rebases the edits since. Those made during it are in that version. */
+    public UploadResult undo(TableName table, Caller caller, long upload) {
+        UploadStatus status = log.status(table, upload);
+        if (status.state() != Upload.State.COMMITTED) {
+            throw ErrorCode.CONFLICT.because("Only a committed upload can be undone.");
+        }
+        long version = requireNonNull(status.end()).orThrow().version();
+        return restore(table, caller, new Restore(version - 1, upload, UploadOptions.ofRestore(version, false)));
+    }
+
+    private UploadResult restore(TableName table, Caller caller, Restore restore) {
+        Upload draft = log.draft(table, Upload.Kind.RESTORE, Request.of(caller, restore), restore.options());
+        Function<UploadWorkflow, Outcome> work = workflow -> {
+            Table current = node.table(table);
+            workflow.upload().checkOpening(current, history);
+            if (restore.undo() != 0
+                    && (restore.version() == 0
+                            || !history.at(table, restore.version()).exists())) {
+                // The upload made the table, so only the edits since are left.
+                return workflow.stageAndCommit(new Replacement(current.schema(), FileSet.EMPTY, List.of()), List.of());
+            }
+            try (History.Pinned source = history.pin(table, restore.version())) {
+                return workflow.stageAndCommit(
+                        workflow.borrow(source.table()), List.of(source.claim().guard()));
+            }
+        };
+        return attempt(draft, work).orThrow();
+    }
+
+    private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake) {
+        Upload upload = workflow.upload();
+        upload.checkOpening(node.table(upload.table()), history);
+        Intake.checkRoom(node);
+        List<String> header = intake.header();
+        Table table = workflow.checkedTable();
+        Schema schema = upload.schemaFor(table, header);
+        CompletableFuture<RowSorter.Spill> spilling = intake.spill(schema, table.hash());
+        while (!node.scheduler().awaitDone(spilling, CHECK_MILLIS)) {
+            workflow.checkedTable();
+        }
+        RowSorter.Spill spill = node.await(spilling);
+        workflow.setDigest(spill.digest());
+        Replacement built = workflow.build(sorter, schema, List.of(spill));
+        intake.close();
+        return workflow.stageAndCommit(built, List.of());
+    }
+
+    /** Opens the upload and sees it to its end. Under a key that has an outcome, that is the end of an earlier upload. */
+    private Outcome.Ended attempt(Upload draft, Function<UploadWorkflow, Outcome> work) {
+        String recordKey = Upload.FAMILY.key(Ids.text(draft.id()));
+        node.claims().hold(recordKey);
+        try {
+            Outcome outcome = writes.send(draft.table(), new Operation.OpenUpload(draft));
+            if (outcome instanceof Outcome.Opened opened && opened.upload() == draft.id()) {
+                outcome = log.run(openedRecord(draft), workflow -> endOf(workflow, work));
+            }
+            return switch (outcome) {
+                case Outcome.Ended ended -> ended.state() == Upload.State.ABORTED ? interrupted(ended) : ended;
+                case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
+                // Fenced: whoever took the record may have been this very request, sent twice.
+                default -> interrupted(log.status(draft.table(), draft.id()).end());
+            };
+        } finally {
+            node.claims().release(recordKey);
+        }
+    }
+
+    /** An abort says nothing of a twin under the same key, so it must not read as a refusal. */
+    private static Outcome.Ended interrupted(Outcome.@Nullable Ended end) {
+        Problem problem = end == null ? null : end.problem();
+        if (end == null || (problem != null && problem.code() == ErrorCode.UPLOAD_CLOSED)) {
+            throw UploadWorkflow.overtaken();
+        }
+        return end;
+    }
+
+    private Versioned<Upload> openedRecord(Upload draft) {
+        BooleanSupplier seen = () -> log.record(draft.table(), draft.id()).value() != null;
+        if (!node.catalog().awaitUntil(seen, 3000)) {
+            throw UploadWorkflow.overtaken();
+        }
+        return log.record(draft.table(), draft.id());
+    }
+
+    private static Outcome endOf(UploadWorkflow workflow, Function<UploadWorkflow, Outcome> work) {
+        try {
+            return work.apply(workflow);
+        } catch (AlmanacException e) {
+            return workflow.fail(e.problem());
+        } catch (MissingObjectException e) {
+            return workflow.fail(UploadWorkflow.overtaken().problem());
+        }
+    }
+}

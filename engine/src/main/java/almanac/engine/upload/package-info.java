@@ -1,0 +1,5 @@
+/** Uploads and restores. {@link almanac.engine.upload.UploadWorkflow} tells what happens to one. */
+@NullMarked
+package almanac.engine.upload;
+
+import org.jspecify.annotations.NullMarked;

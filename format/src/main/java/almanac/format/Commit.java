@@ -1,0 +1,47 @@
+package almanac.format;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * What made a version.
+ *
+ * @param revision the pointer store had reached at least this revision before the commit; history expires by it
+ * @param tokens the ids of the tokens that wrote
+ * @param upload the upload or restore, or 0
+ * @param rows the rows of an upload's file
+ * @param change the entries that edits wrote. Its files are kept only as long as the history reaches this commit
+ */
+public record Commit(
+        Kind kind, long revision, long wallMillis, List<String> tokens, long upload, long rows, Run change) {
+    public static final Run NO_CHANGE = new Run(FileSet.EMPTY, FileSet.EMPTY, 0);
+
+    public enum Kind {
+        CREATE,
+        EDIT,
+        REPLACE,
+        RESTORE,
+        DROP
+    }
+
+    Commit map(UnaryOperator<FileRef> move) {
+        return new Commit(kind, revision, wallMillis, tokens, upload, rows, change.map(move));
+    }
+
+    void encode(Encoder out) {
+        out.number(kind.ordinal()).number(revision).number(wallMillis);
+        out.list(tokens, (token, to) -> to.text(token)).number(upload).number(rows);
+        change.encode(out);
+    }
+
+    static Commit decode(Decoder in) {
+        return new Commit(
+                Kind.values()[in.count()],
+                in.number(),
+                in.number(),
+                in.list(Decoder::text),
+                in.number(),
+                in.number(),
+                Run.decode(in));
+    }
+}

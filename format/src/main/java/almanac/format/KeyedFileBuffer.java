@@ -1,0 +1,44 @@
+package almanac.format;
+
+import java.util.Arrays;
+
+/** Gathers records, in order, for a keyed file whose size isn't known beforehand. */
+public final class KeyedFileBuffer {
+    private final Encoder records = new Encoder();
+    private long[] hashes = new long[4];
+    private int[] ends = new int[4];
+    private int rows;
+
+    public void add(Key key, byte[] value) {
+        byte[] bytes = key.bytes();
+        records.number(bytes.length).number(value.length);
+        records.raw(bytes, 0, bytes.length).raw(value, 0, value.length);
+        endRecord(key.hash());
+    }
+
+    void addRecord(long hash, byte[] source, int offset, int length) {
+        records.raw(source, offset, length);
+        endRecord(hash);
+    }
+
+    /** Returns the file, and starts over. */
+    public FileRef take(int partitionBits, boolean filtered) {
+        KeyedFileWriter writer = new KeyedFileWriter(new FileLayout(partitionBits, filtered, rows), records.size());
+        for (int row = 0, start = 0; row < rows; start = ends[row++]) {
+            writer.add(hashes[row], records.array(), start, ends[row] - start);
+        }
+        FileRef file = FileRef.inline(writer.finish(), rows);
+        records.clear();
+        rows = 0;
+        return file;
+    }
+
+    private void endRecord(long hash) {
+        if (rows == hashes.length) {
+            hashes = Arrays.copyOf(hashes, 2 * rows);
+            ends = Arrays.copyOf(ends, 2 * rows);
+        }
+        hashes[rows] = hash;
+        ends[rows++] = records.size();
+    }
+}

@@ -1,0 +1,157 @@
+package almanac.format;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Walks one slice of a stack of layers in key order, showing for each key the newest layer's record. */
+public final class MergeCursor {
+    private final KeyHash keyHash;
+    private final Slice slice;
+    /** The inputs that have a record, sorted by it; of equal keys the newest layer's comes first. */
+    private final Input[] inputs;
+
+    private int live;
+    private final Input current = new Input(new Fragment(Layer.Kind.BASE, new byte[0], 0, 0), 0);
+
+    /** The fragments come newest first. */
+    public MergeCursor(List<Fragment> fragments, KeyHash keyHash, Slice slice) {
+        this.keyHash = keyHash;
+        this.slice = slice;
+        this.inputs = new Input[fragments.size()];
+        for (int age = 0; age < inputs.length; age++) {
+            Input input = new Input(fragments.get(age), age);
+            if (advance(input)) {
+                inputs[live++] = input;
+            }
+        }
+        Arrays.sort(inputs, 0, live, MergeCursor::order);
+    }
+
+    public boolean next() {
+        if (live == 0) {
+            return false;
+        }
+        current.copyFrom(inputs[0]);
+        do {
+            advanceFirst();
+        } while (live > 0 && compareKeys(inputs[0], current) == 0);
+        return true;
+    }
+
+    /** Like {@link #next}, but passes over deleted keys. */
+    public boolean nextRow() {
+        while (next()) {
+            if (kind() != Layer.Kind.DELETES) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public int recordBytes() {
+        return current.end - current.start;
+    }
+
+    public long hash() {
+        return current.hash;
+    }
+
+    public Layer.Kind kind() {
+        return current.fragment.kind();
+    }
+
+    public Key key() {
+        return new Key(current.hash, Arrays.copyOfRange(bytes(), current.keyStart, current.valueStart));
+    }
+
+    public Value value() {
+        return new Value(kind(), Arrays.copyOfRange(bytes(), current.valueStart, current.end));
+    }
+
+    /** The version of an edit's entry, or the revision of an outcome. */
+    public long version() {
+        return Entry.versionAt(bytes(), current.valueStart);
+    }
+
+    void copyTo(KeyedFileBuffer file) {
+        file.addRecord(current.hash, bytes(), current.start, recordBytes());
+    }
+
+    private byte[] bytes() {
+        return current.fragment.bytes();
+    }
+
+    private void advanceFirst() {
+        Input first = inputs[0];
+        if (!advance(first)) {
+            System.arraycopy(inputs, 1, inputs, 0, --live);
+            return;
+        }
+        int place = 0;
+        for (; place + 1 < live && order(inputs[place + 1], first) < 0; place++) {
+            inputs[place] = inputs[place + 1];
+        }
+        inputs[place] = first;
+    }
+
+    private boolean advance(Input input) {
+        byte[] bytes = input.fragment.bytes();
+        while (input.end < input.fragment.to()) {
+            Decoder in = new Decoder(bytes, input.end);
+            int keyLength = in.count();
+            int valueLength = in.count();
+            input.start = input.end;
+            input.keyStart = in.position();
+            input.valueStart = input.keyStart + keyLength;
+            input.end = input.valueStart + valueLength;
+            input.hash = keyHash.of(bytes, input.keyStart, keyLength);
+            if (slice.holds(input.hash)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int order(Input left, Input right) {
+        int byKey = compareKeys(left, right);
+        return byKey != 0 ? byKey : Integer.compare(left.age, right.age);
+    }
+
+    private static int compareKeys(Input left, Input right) {
+        if (left.hash != right.hash) {
+            return Long.compareUnsigned(left.hash, right.hash);
+        }
+        return Arrays.compareUnsigned(
+                left.fragment.bytes(),
+                left.keyStart,
+                left.valueStart,
+                right.fragment.bytes(),
+                right.keyStart,
+                right.valueStart);
+    }
+
+    private static final class Input {
+        final int age;
+        Fragment fragment;
+        long hash;
+        int start;
+        int keyStart;
+        int valueStart;
+        int end;
+
+        Input(Fragment fragment, int age) {
+            this.fragment = fragment;
+            this.age = age;
+            this.end = fragment.from();
+        }
+
+        void copyFrom(Input other) {
+            fragment = other.fragment;
+            hash = other.hash;
+            start = other.start;
+            keyStart = other.keyStart;
+            valueStart = other.valueStart;
+            end = other.end;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package almanac.format;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a lookup found, in the order of its keys: for each, the span of its stored cells in one array. */
+public record Rows(byte[] bytes, long[] spans) {
+    public boolean found(int index) {
+        return spans[index] != KeyedFile.ABSENT;
+    }
+
+    public int start(int index) {
+        return KeyedFile.start(spans[index]);
+    }
+
+    public int end(int index) {
+        return start(index) + KeyedFile.length(spans[index]);
+    }
+
+    public @Nullable List<String> cells(int index) {
+        return found(index) ? Cells.decode(bytes, start(index), end(index)) : null;
+    }
+}

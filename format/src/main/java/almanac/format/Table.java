@@ -1,0 +1,38 @@
+package almanac.format;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+
+/** A snapshot together with its base. */
+public record Table(Snapshot snapshot, Base base) {
+    /** The stack of some runs, listed oldest first, on top of data files. */
+    public static List<Layer> layers(List<Run> edits, FileSet data) {
+        List<Layer> layers = Run.layers(edits);
+        if (!data.isEmpty()) {
+            layers.add(new Layer(Layer.Kind.BASE, data));
+        }
+        return layers;
+    }
+
+    public long version() {
+        return snapshot.version();
+    }
+
+    public boolean exists() {
+        return base.schema() != null;
+    }
+
+    /** Only for a table that exists. */
+    public Schema schema() {
+        return requireNonNull(base.schema());
+    }
+
+    public KeyHash hash() {
+        return new KeyHash(snapshot.seed());
+    }
+
+    public List<Layer> layers() {
+        return layers(snapshot.edits(), base.files());
+    }
+}
