@@ -43,7 +43,7 @@ final class Packs {
     }
 
     /** The pack that is being filled. A table adds all its files and its swap without waiting in between. */
-    final class Pack {
+    static final class Pack {
         private final Segment segment;
         private final int position;
         private final Encoder bytes = new Encoder(16 << 10);

@@ -1,19 +1,23 @@
 package almanac.engine.task;
 
 import almanac.engine.port.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Wakes the tasks that wait for some state to change. */
 public final class Signal {
-    private @Nullable CompletableFuture<Boolean> next;
+    /** Null while nobody waits, which is how most signals spend their lives. */
+    private @Nullable Map<CompletableFuture<Boolean>, BooleanSupplier> waiting;
 
+    /** Wakes those whose condition holds now. Conditions must be quick, and must not wait or throw. */
     public void raise() {
-        CompletableFuture<Boolean> waiting = next;
         if (waiting != null) {
-            next = null;
-            waiting.complete(true);
+            waiting.entrySet()
+                    .removeIf(waiter ->
+                            waiter.getValue().getAsBoolean() && waiter.getKey().complete(true));
         }
     }
 
@@ -25,10 +29,16 @@ public final class Signal {
             if (left <= 0) {
                 return false;
             }
-            if (next == null) {
-                next = new CompletableFuture<>();
+            CompletableFuture<Boolean> woken = new CompletableFuture<>();
+            if (waiting == null) {
+                waiting = new LinkedHashMap<>();
             }
-            scheduler.awaitDone(next, left);
+            waiting.put(woken, condition);
+            scheduler.awaitDone(woken, left);
+            if (waiting != null) {
+                waiting.remove(woken);
+                waiting = waiting.isEmpty() ? null : waiting;
+            }
         }
         return true;
     }

@@ -118,7 +118,7 @@ public final class PartUploads {
 
     /** Waits for the end of an upload whose commit was accepted. */
     public UploadResult awaitResult(TableName table, long id) {
-        while (!node.catalog().awaitUntil(() -> log.record(table, id).value() == null, 5000)) {
+        while (!node.catalog().awaitUntil(() -> !node.catalog().has(Upload.FAMILY.key(Ids.text(id))), 5000)) {
             node.catalog().sync();
         }
         return log.end(table, id).orThrow();
