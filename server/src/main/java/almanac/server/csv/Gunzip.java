@@ -86,6 +86,8 @@ final class Gunzip implements AutoCloseable {
         }
         int length = (int) (inflater.getBytesWritten() - writtenBefore);
         input = input.after(input.length() - inflater.getRemaining());
+        // Or it would keep the whole piece alive while the sender stalls.
+        inflater.setInput(Slice.EMPTY.array());
         checksum.update(output, 0, length);
         if (inflater.finished()) {
             advance();

@@ -117,7 +117,7 @@ public final class HeaderSearch {
         throw invalid(
                 candidate.line(),
                 "this row has several cells, but line " + rows.getFirst().line()
-                        + " has one. If that is a title, remove it or put a blank row above the header. If the file has"
+                        + " has one. If that is a title, remove the rows above the header. If the file has"
                         + " a single column, quote its values or name a separator that they lack with delimiter=.");
     }
 

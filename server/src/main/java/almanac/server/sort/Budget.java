@@ -13,6 +13,9 @@ record Budget(int chunkBytes, long textBytes, long fileBytes, long runBytes, lon
     /** Up to this size an upload is small: it has threads and memory set aside, and waits for no large one. */
     static final int SMALL_UPLOAD_BYTES = 1 << 20;
 
+    /** The whole rows that a slow or stalled sender may keep unparsed. */
+    static final int IDLE_TEXT_BYTES = 64 << 10;
+
     static Budget of(long memoryBytes, int threads) {
         int chunk = Math.clamp(memoryBytes / 32 / threads, 64 << 10, 4 << 20);
         long buffers = 5L * chunk * threads;

@@ -151,7 +151,7 @@ final class CsvSource implements RowSorter.Source {
     }
 
     private <T> void await(Phase phase, CompletableFuture<T> event, Consumer<T> then) {
-        if (!event.isDone() && input.bytes() > 64 << 10) {
+        if (!event.isDone() && input.bytes() > Budget.IDLE_TEXT_BYTES) {
             Future<?> impatience =
                     lanes.timer.schedule(() -> run(phase, phase::flush), PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
             event.whenComplete((_, _) -> impatience.cancel(false));
@@ -244,7 +244,7 @@ final class CsvSource implements RowSorter.Source {
                 pipeline.finish(input.bytes(), input.digest());
                 return false;
             }
-            parse(cutter.readyBytes() >= budget.chunkBytes() * 3 / 4 ? cutter.take() : List.of());
+            parse(cutter.readyBytes() >= memory.gatherBytes() ? cutter.take() : List.of());
             return true;
         }
 

@@ -6,29 +6,23 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.ErrorCode;
-import java.io.BufferedOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 
 /** Consecutive runs merged slot by slot into a scratch file: the index, then the records. It dies with the process. */
 final class DiskRun implements Run, AutoCloseable {
-    private static final int TRANSFER_BYTES = 256 << 10;
+    private final ScratchFile file;
 
-    private final FileChannel file;
-
-    private DiskRun(FileChannel file) {
+    private DiskRun(ScratchFile file) {
         this.file = file;
     }
 
     static DiskRun write(Path path, List<MemoryRun> runs) throws IOException {
-        FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+        ScratchFile file = new ScratchFile(FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
         try {
             long[] index = new long[SLOTS + 1];
             for (MemoryRun run : runs) {
@@ -38,15 +32,15 @@ final class DiskRun implements Run, AutoCloseable {
             }
             ByteBuffer indexBytes = ByteBuffer.allocate(INDEX_BYTES);
             indexBytes.asLongBuffer().put(index);
-            OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), TRANSFER_BYTES);
-            out.write(indexBytes.array());
+            ScratchFile.Writer out = file.writer();
+            out.append(indexBytes.array(), 0, INDEX_BYTES);
             for (int slot = 0; slot < SLOTS; slot++) {
                 for (MemoryRun run : runs) {
                     int from = Run.bytes(run.index()[slot]);
-                    out.write(run.records(), from, Run.bytes(run.index()[slot + 1]) - from);
+                    out.append(run.records(), from, Run.bytes(run.index()[slot + 1]) - from);
                 }
             }
-            out.flush();
+            out.finish();
             return new DiskRun(file);
         } catch (IOException | RuntimeException e) {
             file.close();
@@ -79,14 +73,7 @@ final class DiskRun implements Run, AutoCloseable {
 
     private void readFully(long offset, byte[] target, int position, int length) {
         try {
-            for (int done = 0; done < length; ) {
-                ByteBuffer into = ByteBuffer.wrap(target, position + done, Math.min(TRANSFER_BYTES, length - done));
-                int read = file.read(into, offset + done);
-                if (read < 0) {
-                    throw new EOFException("a scratch file is short");
-                }
-                done += read;
-            }
+            file.read(offset, target, position, length);
         } catch (IOException e) {
             throw ErrorCode.UNAVAILABLE.because("The builder could not read its scratch disk (" + e + "). Try again.");
         }

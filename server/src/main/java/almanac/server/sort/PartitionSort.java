@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes each file of a base from its slots in every run, one small group of slots at a time. */
 final class PartitionSort implements RowSorter.Sort {
     private static final long FILE_BYTES = 32 << 20;
-    private static final long GROUP_BYTES = 512 << 10;
+    private static final long GROUP_BYTES = 1 << 20;
     /** Groups are made larger where they would otherwise be read from disk in smaller bits than this. */
     private static final long DISK_READ_BYTES = 8 << 10;
 
@@ -73,7 +73,7 @@ final class PartitionSort implements RowSorter.Sort {
         return fileBytes + fileBytes / 2;
     }
 
-    private static int bitsToDivide(long bytes, long shareBytes) {
+    static int bitsToDivide(long bytes, long shareBytes) {
         int bits = 0;
         while (bits < Run.SLOT_BITS && bytes >> bits > shareBytes) {
             bits++;
@@ -83,18 +83,39 @@ final class PartitionSort implements RowSorter.Sort {
 
     private record Size(long rows, long bytes) {}
 
+    /** Counts the records that stay, and writes them if there is a writer. */
+    private static final class Tally implements BucketSorter.Output {
+        private final @Nullable KeyedFileWriter writer;
+        long rows;
+        long bytes;
+
+        Tally(@Nullable KeyedFileWriter writer) {
+            this.writer = writer;
+        }
+
+        @Override
+        public void add(long hash, byte[] source, int offset, int length) {
+            rows++;
+            bytes += length;
+            if (writer != null) {
+                writer.add(hash, source, offset, length);
+            }
+        }
+    }
+
     private final class Partition {
         private final List<Run> runs =
                 spills.stream().flatMap(spill -> spill.shelf().runs().stream()).toList();
         private final int slots = Run.SLOTS >> partitionBits;
         private final long[][] marks = new long[runs.size()][];
         private final int groupBits;
+        private final int groups;
 
         Partition(int partition) {
             long diskRuns = runs.stream().filter(DiskRun.class::isInstance).count();
             groupBits = Math.max(
                     partitionBits, bitsToDivide(recordBytes, Math.max(GROUP_BYTES, diskRuns * DISK_READ_BYTES)));
-            int groups = 1 << (groupBits - partitionBits);
+            groups = 1 << (groupBits - partitionBits);
             for (int run = 0; run < marks.length; run++) {
                 long[] all = runs.get(run).marks(partition * slots, (partition + 1) * slots);
                 marks[run] = new long[groups + 1];
@@ -106,7 +127,7 @@ final class PartitionSort implements RowSorter.Sort {
 
         /** The writer needs the file's size first. That is known unless there are duplicates, which cost a second pass. */
         byte[] file() {
-            Size size = added(0, 1 << (groupBits - partitionBits));
+            Size size = added();
             if (size.rows() == 0) {
                 return writer(size).finish();
             }
@@ -122,29 +143,22 @@ final class PartitionSort implements RowSorter.Sort {
         }
 
         private Size sortGroups(GroupSorter sorter, @Nullable KeyedFileWriter writer) {
-            long rows = 0;
-            long bytes = 0;
-            for (int group = 0; group < 1 << (groupBits - partitionBits); group++) {
-                sorter.clear();
+            Tally tally = new Tally(writer);
+            for (int group = 0; group < groups; group++) {
                 for (int run = 0; run < marks.length; run++) {
                     sorter.add(runs.get(run), Run.bytes(marks[run][group]), Run.bytes(marks[run][group + 1]));
                 }
-                sorter.sort();
-                rows += sorter.keptRows();
-                bytes += sorter.keptBytes();
-                if (writer != null) {
-                    sorter.writeTo(writer);
-                }
+                sorter.finish(tally);
             }
-            return new Size(rows, bytes);
+            return new Size(tally.rows, tally.bytes);
         }
 
-        private Size added(int fromGroup, int toGroup) {
+        private Size added() {
             long rows = 0;
             long bytes = 0;
             for (long[] run : marks) {
-                rows += Run.rows(run[toGroup] - run[fromGroup]);
-                bytes += Run.bytes(run[toGroup] - run[fromGroup]);
+                rows += Run.rows(run[groups] - run[0]);
+                bytes += Run.bytes(run[groups] - run[0]);
             }
             return new Size(rows, bytes);
         }

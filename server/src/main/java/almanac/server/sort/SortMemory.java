@@ -53,6 +53,11 @@ final class SortMemory {
         return change;
     }
 
+    /** How much text a reader should gather before parsing it: little, once many slow senders are gathering. */
+    synchronized int gatherBytes() {
+        return gatheredBytes > budget.textBytes() / 2 ? Budget.IDLE_TEXT_BYTES : budget.chunkBytes() * 3 / 4;
+    }
+
     /** Counts text that readers are gathering into chunks, and chunks that wait to be parsed. */
     void countText(long gatheredChange, long queuedChange) {
         synchronized (this) {

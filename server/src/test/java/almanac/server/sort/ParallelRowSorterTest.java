@@ -26,7 +26,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -163,6 +165,26 @@ class ParallelRowSorterTest {
             sources.forEach(Source::close);
             stalled.forEach(upload -> assertThat(refusal(upload::join).code()).isEqualTo(ErrorCode.UNAVAILABLE));
             await(() -> sorter.heldBytes() == 0);
+        }
+    }
+
+    @Test
+    void manySlowSendersTogetherStayWithinTheBudget() {
+        byte[] rows = numbered(4000).getBytes(UTF_8);
+        try (ParallelRowSorter sorter = new ParallelRowSorter(scratch, 1, 4 * TIGHT_BYTES)) {
+            BlockingQueue<CompletableFuture<byte[]>> asked = new LinkedBlockingQueue<>();
+            for (int sender = 0; sender < 100; sender++) {
+                start(sorter, () -> {
+                    CompletableFuture<byte[]> piece = new CompletableFuture<>();
+                    asked.add(piece);
+                    return piece;
+                });
+            }
+            for (int piece = 0; piece < 1000; piece++) {
+                await(() -> !asked.isEmpty());
+                asked.remove().complete(rows);
+                assertThat(sorter.heldBytes()).isLessThan(4 * TIGHT_BYTES);
+            }
         }
     }
 
