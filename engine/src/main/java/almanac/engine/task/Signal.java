@@ -1,23 +1,24 @@
 package almanac.engine.task;
 
 import almanac.engine.port.Scheduler;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Wakes the tasks that wait for some state to change. */
 public final class Signal {
+    private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> woken) {}
+
     /** Null while nobody waits, which is how most signals spend their lives. */
-    private @Nullable Map<CompletableFuture<Boolean>, BooleanSupplier> waiting;
+    private @Nullable Set<Waiter> waiting;
 
     /** Wakes those whose condition holds now. Conditions must be quick, and must not wait or throw. */
     public void raise() {
         if (waiting != null) {
-            waiting.entrySet()
-                    .removeIf(waiter ->
-                            waiter.getValue().getAsBoolean() && waiter.getKey().complete(true));
+            waiting.removeIf(waiter ->
+                    waiter.condition().getAsBoolean() && waiter.woken().complete(true));
         }
     }
 
@@ -29,14 +30,14 @@ public final class Signal {
             if (left <= 0) {
                 return false;
             }
-            CompletableFuture<Boolean> woken = new CompletableFuture<>();
+            Waiter waiter = new Waiter(condition, new CompletableFuture<>());
             if (waiting == null) {
-                waiting = new LinkedHashMap<>();
+                waiting = new LinkedHashSet<>();
             }
-            waiting.put(woken, condition);
-            scheduler.awaitDone(woken, left);
+            waiting.add(waiter);
+            scheduler.awaitDone(waiter.woken(), left);
             if (waiting != null) {
-                waiting.remove(woken);
+                waiting.remove(waiter);
                 waiting = waiting.isEmpty() ? null : waiting;
             }
         }

@@ -35,7 +35,7 @@ public final class Tasks {
         for (int index = 1; index < Math.min(count, parallelism); index++) {
             others.add(scheduler.spawn(worker));
         }
-        worker.get();
+        var _ = worker.get();
         others.forEach(scheduler::await);
         if (!failures.isEmpty()) {
             throw failures.getFirst();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
