@@ -66,7 +66,7 @@ abstract class Benchmark implements Callable<Integer> {
             if (cluster.running != null && !cluster.keep) {
                 run.dropHotTable();
             }
-            complete = true;
+            complete = run.model.findings.uncheckedKeys() == 0;
         } catch (BenchException | ClusterException e) {
             report.line("FAILED", "%s", String.valueOf(e.getMessage()));
         }

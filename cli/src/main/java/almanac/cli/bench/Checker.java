@@ -68,23 +68,16 @@ final class Checker {
 
     private void judge(Answer answer) {
         long expected = expected(answer);
-        if (expected != answer.row()) {
-            model.findings.violation(() -> "%s gave %s for key %d at version %d, %s"
+        if (expected == TableModel.UNDECIDED || expected == TableModel.FORGOTTEN) {
+            model.findings.unchecked();
+        } else if (expected != answer.row()) {
+            model.findings.violation(() -> "%s gave %s for key %d at version %d, where the model has %s"
                     .formatted(
                             model.describe(answer.table(), answer.copy()),
                             Row.describe(answer.row()),
                             model.dataset.sku(answer.key()),
                             answer.version(),
-                            explain(expected)));
+                            Row.describe(expected)));
         }
-    }
-
-    private static String explain(long expected) {
-        if (expected == TableModel.UNDECIDED) {
-            return "which can't be checked: not every write up to that version was acknowledged";
-        }
-        return expected == TableModel.FORGOTTEN
-                ? "which can't be checked: that version is too old"
-                : "where the model has " + Row.describe(expected);
     }
 }

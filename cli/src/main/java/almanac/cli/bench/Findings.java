@@ -13,6 +13,7 @@ final class Findings {
     private static final int EXAMPLES = 10;
 
     private final LongAdder checkedKeys = new LongAdder();
+    private final LongAdder uncheckedKeys = new LongAdder();
     private final Map<String, LongAdder> errors = new ConcurrentHashMap<>();
     private final List<String> examples = new ArrayList<>();
     private long violations;
@@ -21,8 +22,17 @@ final class Findings {
         checkedKeys.add(keys);
     }
 
+    /** Takes back an answer that was too far behind, or waited too long for an acknowledgement, to be checked. */
+    void unchecked() {
+        uncheckedKeys.increment();
+    }
+
+    long uncheckedKeys() {
+        return uncheckedKeys.sum();
+    }
+
     long checkedKeys() {
-        return checkedKeys.sum();
+        return checkedKeys.sum() - uncheckedKeys.sum();
     }
 
     synchronized void violation(Supplier<String> description) {

@@ -31,7 +31,7 @@ final class LookupTraffic {
         }
         int[] copies = run.placement.copiesOf(table);
         inFlight.increment();
-        reader.send(random.nextInt(), table, copies[random.nextInt(copies.length)], keys, 0, error -> {
+        reader.send(Reader.connectionAt(dueNanos), table, copies[random.nextInt(copies.length)], keys, 0, error -> {
             timings.recordSince(
                     run.dataset.isReplaced(table) ? Series.LOOKUP_REPLACED : Series.LOOKUP_OTHERS, dueNanos);
             if (error == null) {

@@ -45,6 +45,19 @@ final class Model {
         }
     }
 
+    /** Call it once all writes have ended: each version must be one that a write was acknowledged with. */
+    void checkVersions(int table) {
+        tables[table].checkVersionsAreExplained();
+        for (int copy = 0; copy < servingIds.size(); copy++) {
+            long seen = seenVersion(table, copy);
+            if (seen > tables[table].latest()) {
+                String where = describe(table, copy);
+                findings.violation(
+                        () -> where + " answered with version " + seen + ", which no write was acknowledged with");
+            }
+        }
+    }
+
     String describe(int table, int copy) {
         return dataset.name(table) + " on " + servingIds.get(copy);
     }

@@ -25,7 +25,6 @@ final class Reader {
     private final Model model;
     private final Checker checker;
     private final Link[][] links;
-    private int turn;
 
     /** Over RESP it has so many connections to each serving node; over HTTP, as many as it needs. */
     Reader(EventLoop loop, List<NodeConfig> serving, String token, Model model, Protocol protocol, int connections) {
@@ -43,6 +42,11 @@ final class Reader {
             }
         }
         loop.scheduleWithFixedDelay(checker::catchUp, CATCH_UP_MILLIS, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Takes the connections in turn, each for about a millisecond, so that lookups sent together can share a write. */
+    static int connectionAt(long nanos) {
+        return (int) (nanos >> 20);
     }
 
     /** Sends a lookup on the copy's connection of that number, modulo how many there are. */
@@ -64,14 +68,13 @@ final class Reader {
                 }
             }
         };
-        turn++;
         for (int copy : copies) {
             insist(table, copy, keys, version, last, System.nanoTime());
         }
     }
 
     private void insist(int table, int copy, int[] keys, long version, Lookup.Listener listener, long startNanos) {
-        send(turn, table, copy, keys, version, error -> {
+        send(connectionAt(System.nanoTime()), table, copy, keys, version, error -> {
             if (error == null || System.nanoTime() - startNanos > PATIENCE_NANOS) {
                 listener.done(error == null ? null : model.describe(table, copy) + " keeps answering " + error);
             } else {

@@ -110,5 +110,11 @@ final class Report {
                 findings.checkedKeys(),
                 findings.violations());
         findings.examples().forEach(example -> line("WRONG", "%s", example));
+        if (findings.uncheckedKeys() > 0) {
+            line(
+                    "FAILED",
+                    "%,d more could not be checked: copies or acknowledgements fell too far behind",
+                    findings.uncheckedKeys());
+        }
     }
 }

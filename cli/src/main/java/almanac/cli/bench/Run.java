@@ -190,7 +190,6 @@ final class Run {
         int replacedSample = Math.ceilDiv(sample, dataset.shape().replacedTables());
         Parallel.forEach(dataset.tableCount(), CONCURRENCY, table -> {
             TableModel expected = model.table(table);
-            expected.checkVersionsAreExplained();
             IntStream random = new SplittableRandom(data.seed + table)
                     .ints(
                             dataset.isReplaced(table) ? replacedSample : SAMPLE_OF_OTHER_TABLES,
@@ -202,6 +201,7 @@ final class Run {
                 int to = Math.min(keys.length, from + VERIFIED_KEYS_PER_LOOKUP);
                 check(table, Arrays.copyOfRange(keys, from, to), expected.latest());
             }
+            model.checkVersions(table);
         });
         readers.forEach(Reader::finish);
         return model.findings.checkedKeys() - before;

@@ -7,8 +7,8 @@ import java.util.random.RandomGenerator;
 
 /** Poisson arrivals on an event loop. They never wait for replies, and each is told when it was due, however late it runs. */
 final class Schedule implements Runnable {
-    /** Waking more often would cost more CPU than it is worth. An arrival's wait for it counts toward its latency. */
-    private static final long SHORTEST_SLEEP_NANOS = 50_000;
+    /** Each waking costs system calls, so close arrivals share one. Their wait for it counts toward their latency. */
+    private static final long SHORTEST_SLEEP_NANOS = 150_000;
 
     private static final int MOST_IN_A_TURN = 256;
 

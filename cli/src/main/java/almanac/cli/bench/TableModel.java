@@ -39,7 +39,7 @@ final class TableModel {
     private volatile long explained;
 
     private volatile long latest;
-    private long uploadOpenedAt = NO_UPLOAD;
+    private volatile long uploadOpenedAt = NO_UPLOAD;
 
     TableModel(Dataset dataset, int table, Findings findings) {
         this.dataset = dataset;
@@ -127,7 +127,7 @@ final class TableModel {
 
     /** The key's row at a version that a copy has answered with, or {@link #UNDECIDED} or {@link #FORGOTTEN}. */
     long expected(int key, long version) {
-        if (version > explained) {
+        if (uploadOpenedAt != NO_UPLOAD && version > explained) {
             return UNDECIDED;
         }
         KeyHistory history = edited.get(key);

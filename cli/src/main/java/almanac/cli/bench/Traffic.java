@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class Traffic {
     private static final int KEYS_PER_THREAD = 750_000;
     private static final int HTTP_KEYS_PER_THREAD = 200_000;
-    private static final int EDITS_PER_THREAD = 8000;
+    private static final int EDITS_PER_THREAD = 5000;
     private static final int PEAK_EDITS_PER_THREAD = 128;
     private static final int MOST_PEAK_THREADS = 8;
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);

@@ -75,14 +75,14 @@ class CheckerTest {
     @Test
     void aVersionThatWasNeverAcknowledgedIsCaughtAtTheEnd() {
         assertThat(violationsAfter(2, oldRow)).isZero();
-        checker.finish();
+        model.checkVersions(HOT);
         assertThat(model.findings.violations()).isOne();
     }
 
     @Test
     void aWriteThatCommittedTwiceIsCaughtByTheGapItLeaves() {
         put(EDITED, 3);
-        table.checkVersionsAreExplained();
+        model.checkVersions(HOT);
         assertThat(model.findings.violations()).isOne();
     }
 
