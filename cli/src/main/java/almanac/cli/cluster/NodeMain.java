@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.node.RunningNode;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -30,14 +31,10 @@ public final class NodeMain {
     private static void run(ClusterConfig cluster, NodeConfig node) throws Exception {
         try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
             Ports.requireFree(node);
-            AutoCloseable running = start(cluster, node);
+            AutoCloseable running = RunningNode.start(cluster, node.id());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));
             new CountDownLatch(1).await();
         }
-    }
-
-    private static AutoCloseable start(ClusterConfig cluster, NodeConfig node) {
-        throw new ClusterException("this build has no server to run as " + node.id() + " of " + cluster.folder());
     }
 
     private static void close(AutoCloseable running) {

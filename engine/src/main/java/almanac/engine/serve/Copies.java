@@ -34,7 +34,7 @@ public final class Copies {
     private static final int LOADS_AT_ONCE = 256;
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
-    public record Lagging(String table, long version, long latest, String step, long behindMillis) {}
+    public record Lagging(String table, long version, long latest, String step) {}
 
     private final Node node;
     private final MappedFiles disk;
@@ -72,6 +72,15 @@ public final class Copies {
 
     public int count() {
         return copies.size();
+    }
+
+    /** How long ago the least fresh of the loaded copies was known to be current. Barriers alone leave up to 0.5 s. */
+    public long lagMillis() {
+        long asOf = following ? mirrorAsOfMillis : node.nowMillis();
+        for (Copy copy : behind) {
+            asOf = copy.view == null ? asOf : Math.min(asOf, copy.currentAsOfMillis);
+        }
+        return node.nowMillis() - asOf;
     }
 
     /** The copies that have been behind the longest. */
@@ -251,7 +260,6 @@ public final class Copies {
                 copy.name.toString(),
                 view == null ? 0 : view.version(),
                 pointer == null ? 0 : pointer.version(),
-                copy.step == null ? "queued" : copy.step.name().toLowerCase(Locale.ROOT),
-                view == null ? 0 : Math.max(0, node.nowMillis() - copy.currentAsOfMillis));
+                copy.step == null ? "queued" : copy.step.name().toLowerCase(Locale.ROOT));
     }
 }

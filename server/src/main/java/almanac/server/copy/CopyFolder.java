@@ -1,0 +1,236 @@
+package almanac.server.copy;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
+import almanac.format.KeyedFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Downloads large files into one folder, verifies them and maps them. Nothing is synced: a file that a crash leaves torn
+ * fails its checksum at the next start, and is fetched again.
+ */
+public final class CopyFolder implements MappedFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyFolder.class);
+    /** Lookups that began on the last view finish meanwhile. One that is slower still fails safely, and starts over. */
+    private static final long UNMAP_DELAY_MILLIS = 2000;
+    /** Unmapping holds up page faults, so the files of a large base go one at a time. */
+    private static final long UNMAP_PAUSE_MILLIS = 10;
+
+    private static final long SCRUB_BYTES = 64 << 20;
+
+    private record Mapped(Arena arena, MemorySegment bytes) {}
+
+    private final Path folder;
+    private final ObjectStore store;
+    private final FairQueue downloads;
+    private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("copy-upkeep").factory());
+    private final Map<FileRef, Mapped> mapped = new ConcurrentHashMap<>();
+    /** The files that are open or being opened. Guards their deletion. */
+    private final Set<Path> inUse = new HashSet<>();
+
+    private Iterator<FileRef> unscrubbed = Collections.emptyIterator();
+    private long nextUnmapNanos = System.nanoTime();
+
+    public CopyFolder(Path folder, ObjectStore store, int threads) throws IOException {
+        this.folder = Files.createDirectories(folder);
+        this.store = store;
+        this.downloads = new FairQueue("copy-download-", threads);
+    }
+
+    @Override
+    public CompletableFuture<KeyedFile> open(FileRef file) {
+        Path path = pathOf(file);
+        synchronized (inUse) {
+            inUse.add(path);
+        }
+        return CompletableFuture.supplyAsync(
+                () -> load(file, path), downloads.of(address(file).owner()));
+    }
+
+    @Override
+    public void release(FileRef file) {
+        Path path = pathOf(file);
+        synchronized (inUse) {
+            inUse.remove(path);
+        }
+        Mapped closing = mapped.remove(file);
+        long now = System.nanoTime();
+        nextUnmapNanos = Math.max(
+                nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(UNMAP_PAUSE_MILLIS),
+                now + TimeUnit.MILLISECONDS.toNanos(UNMAP_DELAY_MILLIS));
+        upkeep.schedule(
+                () -> {
+                    // Deleted first, so that the disk's work is done by the unmapping and not under the lock.
+                    deleteIfUnused(path);
+                    if (closing != null) {
+                        closing.arena().close();
+                    }
+                },
+                nextUnmapNanos - now,
+                TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void deleteLeftovers() {
+        upkeep.execute(() -> {
+            try (Stream<Path> files = Files.list(folder)) {
+                files.forEach(this::deleteIfUnused);
+            } catch (IOException e) {
+                LOG.warn("Old copies in {} can't be listed", folder, e);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<FileRef>> scrub() {
+        return CompletableFuture.supplyAsync(this::scrubSome, upkeep);
+    }
+
+    private KeyedFile load(FileRef file, Path path) {
+        try {
+            if (Files.exists(path)) {
+                try {
+                    return map(file, path);
+                } catch (CorruptFileException _) {
+                    // Torn by a crash, or gone bad. An old view may still map it, so it is replaced and not rewritten.
+                    Files.delete(path);
+                }
+            }
+            download(file, path);
+            return map(file, path);
+        } catch (IOException | RuntimeException e) {
+            synchronized (inUse) {
+                inUse.remove(path);
+            }
+            deleteIfUnused(path);
+            Throwable cause = AlmanacException.unwrap(e);
+            throw cause instanceof AlmanacException || cause instanceof MissingObjectException
+                    ? (RuntimeException) cause
+                    : diskFailure(cause);
+        }
+    }
+
+    private void download(FileRef file, Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            store.stream(
+                            ObjectNames.of(address(file)),
+                            file.length(),
+                            (position, piece) -> write(channel, position, piece))
+                    .join();
+        }
+    }
+
+    private static void write(FileChannel channel, long position, ByteBuffer piece) {
+        try {
+            for (long at = position; piece.hasRemaining(); ) {
+                at += channel.write(piece, at);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Verifying through the mapping also takes the page faults that lookups would otherwise meet. */
+    @SuppressWarnings("MustBeClosedChecker") // The arena lives until the file is released.
+    private KeyedFile map(FileRef file, Path path) throws IOException {
+        Arena arena = Arena.ofShared();
+        try (FileChannel channel = FileChannel.open(path)) {
+            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            file.verify(bytes);
+            KeyedFile keyed = new KeyedFile(bytes);
+            mapped.put(file, new Mapped(arena, bytes));
+            return keyed;
+        } catch (IOException | RuntimeException e) {
+            arena.close();
+            throw e;
+        }
+    }
+
+    private List<FileRef> scrubSome() {
+        if (!unscrubbed.hasNext()) {
+            unscrubbed = List.copyOf(mapped.keySet()).iterator();
+        }
+        List<FileRef> bad = new ArrayList<>();
+        for (long bytes = 0; bytes < SCRUB_BYTES && unscrubbed.hasNext(); ) {
+            FileRef file = unscrubbed.next();
+            Mapped open = mapped.get(file);
+            if (open != null) {
+                bytes += file.length();
+                if (!isSound(file, open)) {
+                    LOG.warn("{} has gone bad, and will be fetched again", pathOf(file));
+                    bad.add(file);
+                }
+            }
+        }
+        return bad;
+    }
+
+    /** The length comes first, because reading a mapping past the end of its file crashes the process. */
+    private boolean isSound(FileRef file, Mapped open) {
+        try {
+            Path path = pathOf(file);
+            if (Files.exists(path) && Files.size(path) != file.length()) {
+                return false;
+            }
+            file.verify(open.bytes());
+            return true;
+        } catch (IOException | CorruptFileException e) {
+            return false;
+        }
+    }
+
+    private void deleteIfUnused(Path path) {
+        synchronized (inUse) {
+            try {
+                if (!inUse.contains(path)) {
+                    Files.deleteIfExists(path);
+                }
+            } catch (IOException e) {
+                LOG.warn("{} can't be deleted", path, e);
+            }
+        }
+    }
+
+    private AlmanacException diskFailure(Throwable cause) {
+        return ErrorCode.UNAVAILABLE.because("A copy can't be written to " + folder + ": " + cause.getMessage());
+    }
+
+    private Path pathOf(FileRef file) {
+        return folder.resolve(ObjectNames.of(address(file)).replace('/', '-'));
+    }
+
+    private static Address.Stored address(FileRef file) {
+        return (Address.Stored) file.address();
+    }
+}

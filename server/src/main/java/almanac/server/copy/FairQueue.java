@@ -1,0 +1,40 @@
+package almanac.server.copy;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A pool of threads on which owners take turns, so that a small upload's file doesn't wait behind a large one's. */
+final class FairQueue {
+    private final ExecutorService threads;
+    private final LinkedHashMap<Long, Deque<Runnable>> waiting = new LinkedHashMap<>();
+
+    FairQueue(String name, int threadCount) {
+        threads = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().name(name, 1).factory());
+    }
+
+    Executor of(long owner) {
+        return work -> {
+            add(owner, work);
+            threads.execute(() -> next().run());
+        };
+    }
+
+    private synchronized void add(long owner, Runnable work) {
+        waiting.computeIfAbsent(owner, _ -> new ArrayDeque<>()).add(work);
+    }
+
+    private synchronized Runnable next() {
+        Map.Entry<Long, Deque<Runnable>> first = waiting.pollFirstEntry();
+        Runnable work = first.getValue().remove();
+        if (!first.getValue().isEmpty()) {
+            waiting.put(first.getKey(), first.getValue());
+        }
+        return work;
+    }
+}

@@ -1,0 +1,132 @@
+package almanac.server.node;
+
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.Peers;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the engine's calls between nodes, as HTTP/2 streams on one connection to each. */
+final class HttpPeers implements Peers {
+    static final String PATH = "/internal/call";
+    private static final int WINDOW_BYTES = 16 << 20;
+    private static final int MAX_WAITING = 20_000;
+    /** A connection that has answered nothing for this long is replaced: after a cut, TCP can take minutes to recover. */
+    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** Used only on the client's event loop. */
+    private static final class Link {
+        final NodeConfig node;
+        long heardAtNanos = System.nanoTime();
+
+        @Nullable
+        HttpConnection connection;
+
+        Link(NodeConfig node) {
+            this.node = node;
+        }
+    }
+
+    private final PeerNetwork network;
+    private final Vertx vertx;
+    private final Context context;
+    private final HttpClient client;
+    private final Map<String, Link> links = new HashMap<>();
+
+    HttpPeers(ClusterConfig cluster, PeerNetwork network, Vertx vertx) {
+        this.network = network;
+        this.vertx = vertx;
+        this.context = vertx.getOrCreateContext();
+        this.client = vertx.createHttpClient(
+                network.clientOptions()
+                        .setProtocolVersion(HttpVersion.HTTP_2)
+                        .setHttp2ClearTextUpgrade(false)
+                        .setHttp2ConnectionWindowSize(WINDOW_BYTES)
+                        .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)),
+                new PoolOptions().setHttp2MaxSize(1).setMaxWaitQueueSize(MAX_WAITING));
+        cluster.nodes().forEach(node -> links.put(node.id(), new Link(node)));
+    }
+
+    /** Answers a call from another node. */
+    static void serve(HttpServerRequest request, PeerNetwork network, Engine engine) {
+        if (!network.isFromNode(request)) {
+            request.response().setStatusCode(ErrorCode.UNAUTHORIZED.status()).end();
+            return;
+        }
+        Context loop = Vertx.currentContext();
+        request.body()
+                .compose(body -> io.vertx.core.Future.fromCompletionStage(engine.receive(body.getBytes()), loop))
+                .onSuccess(reply -> request.response().end(Buffer.buffer(reply)))
+                .onFailure(_ -> request.response()
+                        .setStatusCode(ErrorCode.UNAVAILABLE.status())
+                        .end());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> send(String node, byte[] message, long timeoutMillis) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        Link link = links.get(node);
+        if (link == null) {
+            fail(node, reply);
+        } else {
+            context.runOnContext(_ -> send(link, message, timeoutMillis, reply));
+        }
+        return reply;
+    }
+
+    private void send(Link link, byte[] message, long timeoutMillis, CompletableFuture<byte[]> reply) {
+        RequestOptions options = network.request(
+                HttpMethod.POST, link.node.host(), link.node.url().getPort(), PATH);
+        io.vertx.core.Future<HttpClientRequest> opening = client.request(options);
+        long timer = vertx.setTimer(Math.max(1, timeoutMillis), _ -> {
+            fail(link.node.id(), reply);
+            opening.onSuccess(HttpClientRequest::reset);
+            dropIfSilent(link);
+        });
+        opening.compose(request -> {
+                    link.connection = request.connection();
+                    return request.send(Buffer.buffer(message));
+                })
+                .compose(response ->
+                        response.body().map(body -> response.statusCode() == 200 && reply.complete(body.getBytes())))
+                .onComplete(done -> {
+                    vertx.cancelTimer(timer);
+                    if (done.succeeded()) {
+                        link.heardAtNanos = System.nanoTime();
+                    }
+                    fail(link.node.id(), reply);
+                });
+    }
+
+    private static void dropIfSilent(Link link) {
+        if (link.connection != null && System.nanoTime() - link.heardAtNanos > SILENCE_NANOS) {
+            link.connection.shutdown(0, TimeUnit.MILLISECONDS);
+            link.connection = null;
+            link.heardAtNanos = System.nanoTime();
+        }
+    }
+
+    private static void fail(String node, CompletableFuture<byte[]> reply) {
+        if (!reply.isDone()) {
+            reply.completeExceptionally(ErrorCode.UNAVAILABLE.because("Node " + node + " doesn't answer. Try again."));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package almanac.server.node;
+
+import almanac.engine.Engine;
+import almanac.engine.task.Tasks;
+import almanac.server.http.Operations;
+import almanac.server.net.PeerNetwork;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** A node's health, status and metrics, and its door for other nodes. */
+final class NodeOperations implements Operations {
+    private static final Duration[] BUCKETS = IntStream.of(1, 2, 5, 10, 15, 25, 50, 100, 250, 1000, 2000, 10_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private record Series(String route, int status) {}
+
+    private final Engine engine;
+    private final PeerNetwork network;
+    private final NodeStatus status;
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Map<Series, Timer> timers = new ConcurrentHashMap<>();
+    private final Map<String, AtomicLong> gauges = new HashMap<>();
+
+    NodeOperations(Engine engine, PeerNetwork network, NodeStatus status) {
+        this.engine = engine;
+        this.network = network;
+        this.status = status;
+        new JvmMemoryMetrics().bindTo(registry);
+        new JvmGcMetrics().bindTo(registry);
+        Tasks.repeat(engine.node().scheduler(), "metrics", 2000, this::sample);
+    }
+
+    @Override
+    public boolean isReady() {
+        return status.isReady();
+    }
+
+    @Override
+    public CompletableFuture<Map<String, Object>> status() {
+        return engine.run(status::ofCluster);
+    }
+
+    @Override
+    public String metrics() {
+        return registry.scrape();
+    }
+
+    @Override
+    public void observe(String route, int statusCode, long nanos) {
+        timers.computeIfAbsent(new Series(route, statusCode), this::timer).record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public boolean handleInternal(HttpServerRequest request) {
+        boolean isCall = HttpPeers.PATH.equals(request.path());
+        if (isCall) {
+            HttpPeers.serve(request, network, engine);
+        }
+        return isCall;
+    }
+
+    private Timer timer(Series series) {
+        return Timer.builder("almanac.request")
+                .tags("route", series.route(), "status", Integer.toString(series.status()))
+                .serviceLevelObjectives(BUCKETS)
+                .register(registry);
+    }
+
+    /** Each number in the node's status is a gauge, named by its role and field. */
+    private void sample() {
+        NodeStatus.Report report = status.report();
+        set("ready", report.ready() ? 1 : 0);
+        set("free_bytes", report.freeBytes());
+        set("revision", report.revision());
+        report.details()
+                .forEach((role, fields) -> ((Map<?, ?>) fields).forEach((field, value) -> {
+                    if (value instanceof Number number) {
+                        set(role + "_" + field, number.longValue());
+                    }
+                }));
+    }
+
+    private void set(String name, long value) {
+        gauges.computeIfAbsent(name, _ -> {
+                    AtomicLong holder = new AtomicLong();
+                    Gauge.builder("almanac_" + name, holder::get).register(registry);
+                    return holder;
+                })
+                .set(value);
+    }
+}

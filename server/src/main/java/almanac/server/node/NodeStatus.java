@@ -1,0 +1,188 @@
+package almanac.server.node;
+
+import almanac.engine.Engine;
+import almanac.engine.Role;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.cluster.Call;
+import almanac.engine.commit.Committer;
+import almanac.engine.serve.Copies;
+import almanac.engine.upload.Upload;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
+import almanac.server.store.StoreService;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What one node says of itself, and what any node gathers from them all. */
+final class NodeStatus {
+    private static final long ASK_MILLIS = 1000;
+    private static final int LAGGING_SHOWN = 20;
+
+    record Ask() implements Call<Report> {
+        @Override
+        public Class<Report> replyType() {
+            return Report.class;
+        }
+    }
+
+    /** {@code details} has a part for each role. */
+    record Report(boolean ready, long freeBytes, long revision, Map<String, Object> details) {}
+
+    private final ClusterConfig cluster;
+    private final NodeConfig self;
+    private final Engine engine;
+    private final @Nullable PointerService pointer;
+    private final @Nullable StoreService store;
+
+    NodeStatus(
+            ClusterConfig cluster,
+            NodeConfig self,
+            Engine engine,
+            @Nullable PointerService pointer,
+            @Nullable StoreService store) {
+        this.cluster = cluster;
+        this.self = self;
+        this.engine = engine;
+        this.pointer = pointer;
+        this.store = store;
+        engine.node().calls().answer(Ask.class, _ -> report());
+    }
+
+    boolean isReady() {
+        return engine.isReady() && (pointer == null || pointer.isReady()) && (store == null || store.isReady());
+    }
+
+    /** Tasks only. */
+    Report report() {
+        Map<String, Object> details = new LinkedHashMap<>();
+        if (pointer != null) {
+            details.put("pointer", pointer.status());
+        }
+        if (store != null) {
+            details.put("store", store.status());
+        }
+        Committer committer = engine.committer();
+        if (committer != null) {
+            details.put("commit", Map.of("compaction_debt_runs", committer.compactionDebt()));
+        }
+        Engine.Builder builder = engine.builder();
+        if (builder != null) {
+            details.put("build", Map.of("running_uploads", builder.log().runningCount()));
+        }
+        Copies copies = engine.copies();
+        if (copies != null) {
+            details.put("serve", serving(copies));
+        }
+        long freeBytes = cluster.folderOf(self).toFile().getUsableSpace();
+        return new Report(isReady(), freeBytes, engine.node().catalog().revision(), details);
+    }
+
+    /** Tasks only. */
+    Map<String, Object> ofCluster() {
+        Map<String, CompletableFuture<Report>> asked = new LinkedHashMap<>();
+        cluster.nodes()
+                .forEach(node -> asked.put(node.id(), engine.node().calls().send(node.id(), new Ask(), ASK_MILLIS)));
+        Map<String, Report> reports = new HashMap<>();
+        asked.forEach((id, report) -> {
+            if (engine.node().await(report.handle((_, failure) -> failure == null))) {
+                reports.put(id, engine.node().await(report));
+            }
+        });
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put(
+                "nodes",
+                cluster.nodes().stream().map(node -> describe(node, reports)).toList());
+        status.put(
+                "uploads",
+                engine.node().catalog().stream(Upload.FAMILY, "", "")
+                        .limit(1000)
+                        .map(NodeStatus::describe)
+                        .toList());
+        status.put("repair_backlog", repairBacklog(reports));
+        return status;
+    }
+
+    private Map<String, Object> describe(NodeConfig node, Map<String, Report> reports) {
+        Report report = reports.get(node.id());
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("id", node.id());
+        status.put("roles", node.roles().stream().map(Role::label).toList());
+        status.put("url", node.url().toString());
+        status.put("up", report != null);
+        status.put("ready", report != null && report.ready());
+        status.put(
+                "safe_to_stop",
+                report == null || node.roles().stream().allMatch(role -> canSpare(node, role, reports)));
+        if (report != null) {
+            status.put("free_bytes", report.freeBytes());
+            status.put("revision", report.revision());
+            status.putAll(report.details());
+        }
+        return status;
+    }
+
+    /** Whether every table and object stays available, and as safe as it is, without the node's part in a role. */
+    private boolean canSpare(NodeConfig node, Role role, Map<String, Report> reports) {
+        Predicate<String> standsIn = id -> !id.equals(node.id())
+                && reports.containsKey(id)
+                && reports.get(id).ready();
+        List<String> peers = engine.node().members().with(role);
+        long standIns = peers.stream().filter(standsIn).count();
+        return switch (role) {
+            case POINTER -> standIns > peers.size() / 2;
+            case STORE -> standIns == peers.size() - 1 && standIns >= 2 && repairBacklog(reports) == 0;
+            case COMMIT, BUILD -> standIns > 0;
+            case SERVE ->
+                engine.node().catalog().stream(Placement.FAMILY, "", "")
+                        .map(placement -> placement.get().holders())
+                        .allMatch(holders ->
+                                !holders.contains(node.id()) || holders.stream().anyMatch(standsIn));
+        };
+    }
+
+    private static long repairBacklog(Map<String, Report> reports) {
+        return reports.values().stream()
+                .mapToLong(report -> report.details().get("store") instanceof Map<?, ?> store
+                                && store.get("repair_backlog") instanceof Number backlog
+                        ? backlog.longValue()
+                        : 0)
+                .sum();
+    }
+
+    private static Map<String, Object> describe(Versioned<Upload> record) {
+        Upload upload = record.get();
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("upload", record.name());
+        status.put("table", upload.table().toString());
+        status.put("state", upload.progress().state().name().toLowerCase(Locale.ROOT));
+        status.put("builder", upload.progress().builder());
+        status.put("base", upload.base());
+        return status;
+    }
+
+    private static Map<String, Object> serving(Copies copies) {
+        List<Copies.Lagging> lagging = copies.lagging(LAGGING_SHOWN);
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("copies", copies.count());
+        status.put("lag_ms", copies.lagMillis());
+        status.put("workflows", lagging.stream().map(NodeStatus::describe).toList());
+        return status;
+    }
+
+    private static Map<String, Object> describe(Copies.Lagging copy) {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("table", copy.table());
+        status.put("version", copy.version());
+        status.put("latest", copy.latest());
+        status.put("step", copy.step());
+        return status;
+    }
+}

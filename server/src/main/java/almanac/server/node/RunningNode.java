@@ -1,0 +1,114 @@
+package almanac.server.node;
+
+import almanac.engine.Engine;
+import almanac.engine.Node;
+import almanac.engine.Role;
+import almanac.engine.Settings;
+import almanac.engine.Sha256;
+import almanac.engine.cluster.Member;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.RowSorter;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.copy.CopyFolder;
+import almanac.server.http.HttpApi;
+import almanac.server.net.PeerNetwork;
+import almanac.server.pointer.PointerService;
+import almanac.server.pointer.RemotePointerStore;
+import almanac.server.resp.RespServer;
+import almanac.server.s3.ObjectStores;
+import almanac.server.sort.ParallelRowSorter;
+import almanac.server.store.StoreService;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Starts the parts that a node's roles need. A node keeps no state that must be flushed, so stopping is just exiting. */
+public final class RunningNode implements AutoCloseable {
+    private static final long DAY_SECONDS = 24 * 60 * 60;
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+    private RunningNode() {}
+
+    /** Returns once the node listens. It is ready when its {@code /health} says so. */
+    public static RunningNode start(ClusterConfig cluster, String id) throws IOException {
+        RunningNode node = new RunningNode();
+        node.wire(cluster, cluster.node(id));
+        return node;
+    }
+
+    @Override
+    public void close() throws Exception {
+        while (!parts.isEmpty()) {
+            parts.pop().close();
+        }
+    }
+
+    private void wire(ClusterConfig cluster, NodeConfig self) throws IOException {
+        int cores = Runtime.getRuntime().availableProcessors();
+        Path folder = cluster.folderOf(self);
+        PeerNetwork network = new PeerNetwork(cluster.secret());
+        PointerService pointerService =
+                self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network)) : null;
+        StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
+
+        ObjectStore store = own(ObjectStores.open(cluster, network));
+        Node shared = Node.of(
+                self.id(),
+                cluster.nodes().stream()
+                        .map(node -> new Member(node.id(), node.roles()))
+                        .toList(),
+                settings(cluster),
+                own(new TaskScheduler(Math.clamp(cores / 2, 2, 16))),
+                store,
+                own(new RemotePointerStore(cluster, network)),
+                new HttpPeers(cluster, network, eventLoops(1)));
+        RowSorter sorter = null;
+        if (self.has(Role.BUILD)) {
+            int threads = (int) cluster.setting("build_threads", Math.max(2, cores * 5 / 8));
+            sorter = own(new ParallelRowSorter(
+                    folder.resolve("scratch"), threads, Runtime.getRuntime().maxMemory() / 2));
+        }
+        MappedFiles disk = self.has(Role.SERVE)
+                ? new CopyFolder(folder.resolve("copies"), store, Math.clamp(cores / 4, 2, 6))
+                : null;
+        Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
+        NodeStatus status = new NodeStatus(cluster, self, engine, pointerService, storeService);
+        engine.start();
+
+        int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
+        new HttpApi(cluster, self, network, engine, new NodeOperations(engine, network, status))
+                .listen(eventLoops(loops), loops);
+        if (self.has(Role.SERVE)) {
+            int respLoops = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
+            new RespServer(self, engine).listen(eventLoops(respLoops), respLoops);
+        }
+    }
+
+    private static Settings settings(ClusterConfig cluster) {
+        return new Settings(
+                ByteBuffer.wrap(Sha256.of("key hash " + cluster.secret())).getLong(),
+                1000 * cluster.setting("history_seconds", DAY_SECONDS),
+                1000 * cluster.setting("idempotency_seconds", DAY_SECONDS),
+                1000 * cluster.setting("upload_idle_seconds", DAY_SECONDS),
+                (int) cluster.setting("history_uploads", 3),
+                cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
+                Settings.Sizes.DEFAULT);
+    }
+
+    private Vertx eventLoops(int count) {
+        Vertx vertx = PeerNetwork.eventLoops(count);
+        own(vertx::close);
+        return vertx;
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
+}

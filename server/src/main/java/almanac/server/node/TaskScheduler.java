@@ -1,0 +1,120 @@
+package almanac.server.node;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.port.Scheduler;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs tasks as virtual threads under one lock, which a task lets go of only while it waits. Nodes give virtual threads a
+ * single carrier, so the lock is never contended and a switch costs no system call.
+ */
+public final class TaskScheduler implements Scheduler, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
+
+    private final ReentrantLock turn = new ReentrantLock();
+    private final ScheduledThreadPoolExecutor timers;
+    private final ExecutorService workers;
+    private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    private volatile boolean closed;
+
+    public TaskScheduler(int workerThreads) {
+        timers = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().daemon().name("timers").factory());
+        timers.setRemoveOnCancelPolicy(true);
+        workers = Executors.newFixedThreadPool(
+                workerThreads, Thread.ofPlatform().daemon().name("compute-", 1).factory());
+    }
+
+    @Override
+    public <T> CompletableFuture<T> spawn(Supplier<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            turn.lock();
+            try {
+                result.complete(task.get());
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            } finally {
+                turn.unlock();
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> future) {
+        if (!future.isDone()) {
+            turn.unlock();
+            try {
+                future.handle((_, _) -> true).join();
+            } finally {
+                turn.lock();
+            }
+        }
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw AlmanacException.unwrap(e) instanceof RuntimeException failure ? failure : e;
+        }
+    }
+
+    @Override
+    public <T> CompletableFuture<T> compute(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, workers);
+    }
+
+    /** Once closed, no timer fires, which ends the engine's loops. */
+    @Override
+    public CompletableFuture<Void> timer(long millis) {
+        CompletableFuture<Void> fired = new CompletableFuture<>();
+        if (!closed) {
+            java.util.concurrent.Future<?> scheduled =
+                    timers.schedule(() -> fired.complete(null), millis, TimeUnit.MILLISECONDS);
+            fired.handle((_, _) -> scheduled.cancel(false));
+        }
+        return fired;
+    }
+
+    @Override
+    public long monotonicMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public long random() {
+        return random.nextLong();
+    }
+
+    @Override
+    public void start(String name, Runnable task) {
+        spawn(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                LOG.error("The task '{}' failed", name, e);
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

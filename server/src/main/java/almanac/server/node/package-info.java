@@ -1,0 +1,5 @@
+/** One node's process: the engine, wired to real threads, sockets and disks. */
+@NullMarked
+package almanac.server.node;
+
+import org.jspecify.annotations.NullMarked;
