@@ -96,6 +96,11 @@ final class NodeStatus {
                 reports.put(id, engine.node().await(report));
             }
         });
+        // It goes over every table's placement, which would hold up this node's other tasks.
+        return engine.node().compute(() -> describe(reports));
+    }
+
+    private Map<String, Object> describe(Map<String, Report> reports) {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put(
                 "nodes",
