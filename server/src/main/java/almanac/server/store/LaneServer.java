@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +96,8 @@ final class LaneServer implements AutoCloseable {
             request.response().end(Wire.FLAG.encode(node.objects.space().hasRoomForUploads()));
         } else if (contentLength(request) > Wire.MAX_REQUEST_BYTES) {
             throw ErrorCode.TOO_LARGE.because("split the request");
+        } else if (path.equals(Wire.READ)) {
+            request.body().onSuccess(body -> guarded(request, () -> read(request, Wire.RANGES.decode(body))));
         } else {
             // Freeing files is slow, and mustn't hold up reads.
             ExecutorService pool = path.equals(Wire.DELETE) || path.equals(Wire.VERIFY) ? writers : readers;
@@ -109,7 +112,6 @@ final class LaneServer implements AutoCloseable {
         boolean ready = node.ready.getAsBoolean();
         Catalog catalog = node.objects.catalog();
         return switch (path) {
-            case Wire.READ -> read(Wire.RANGES.decode(body), ready);
             case Wire.LIST -> {
                 Wire.Query query = Wire.QUERY.decode(body);
                 List<Seal> seals =
@@ -132,19 +134,40 @@ final class LaneServer implements AutoCloseable {
         };
     }
 
-    private Buffer read(List<Wire.Range> ranges, boolean ready) {
+    /** Answers on the event loop if all is in memory. From the first range that isn't, a disk thread takes over. */
+    private void read(HttpServerRequest request, List<Wire.Range> ranges) {
+        if (ranges.stream()
+                        .mapToLong(range -> Integer.toUnsignedLong(range.length()))
+                        .sum()
+                > 2L * Wire.MAX_READ_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("split the read");
+        }
         List<Wire.Answer> answers = new ArrayList<>(ranges.size());
-        int bytes = 0;
         for (Wire.Range range : ranges) {
-            if (range.length() < 0 || range.length() > Wire.MAX_READ_BYTES || bytes > 2 * Wire.MAX_READ_BYTES) {
+            ByteBuffer bytes = node.objects.fromMemory(range);
+            if (bytes == null) {
+                offload(readers, request, () -> readRest(request, ranges, answers));
+                return;
+            }
+            answers.add(new Wire.Answer(Wire.Found.YES, bytes));
+        }
+        request.response().end(Wire.encode(answers));
+    }
+
+    private void readRest(HttpServerRequest request, List<Wire.Range> ranges, List<Wire.Answer> answers) {
+        boolean ready = node.ready.getAsBoolean();
+        long sealedBytes = 0;
+        for (Wire.Range range : ranges.subList(answers.size(), ranges.size())) {
+            ByteBuffer bytes = node.objects.fromMemory(range);
+            Wire.Answer answer = bytes != null ? new Wire.Answer(Wire.Found.YES, bytes) : node.reads.range(range);
+            sealedBytes += range.offset() == Wire.Range.SEALED ? answer.bytes().remaining() : 0;
+            if (sealedBytes > Wire.MAX_READ_BYTES) {
                 throw ErrorCode.TOO_LARGE.because("split the read");
             }
-            Wire.Answer answer = node.reads.range(range);
             boolean unsure = answer.found() == Wire.Found.NO && !ready;
             answers.add(unsure ? new Wire.Answer(Wire.Found.UNSURE, answer.bytes()) : answer);
-            bytes += answer.bytes().remaining() + 5;
         }
-        return Wire.ANSWERS.encode(answers, bytes + 8);
+        request.response().end(Wire.encode(answers));
     }
 
     private void put(HttpServerRequest request, String name) {

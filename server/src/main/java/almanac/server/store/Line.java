@@ -20,6 +20,7 @@ import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -181,7 +182,7 @@ final class Line {
     }
 
     private static void expectSuccess(Future<HttpClientResponse> answer, Call<Buffer> call) {
-        answer.compose(response -> response.body().onSuccess(body -> {
+        answer.compose(response -> body(response).onSuccess(body -> {
                     if (response.statusCode() == 200) {
                         call.result.complete(body);
                     } else if (response.statusCode() == ErrorCode.STORAGE_FULL.status()) {
@@ -191,6 +192,13 @@ final class Line {
                     }
                 }))
                 .onFailure(failure -> call.fail(failure.toString()));
+    }
+
+    /** Vert.x's own {@code body()} grows its buffer by doubling, which makes several times the garbage. */
+    private static Future<Buffer> body(HttpClientResponse response) {
+        int length = Integer.parseInt(Objects.requireNonNullElse(response.getHeader(HttpHeaders.CONTENT_LENGTH), "0"));
+        Buffer body = Buffer.buffer(Math.clamp(length, 0, 3 * Wire.MAX_READ_BYTES));
+        return response.handler(body::appendBuffer).end().map(body);
     }
 
     private void giveUpOverdue() {

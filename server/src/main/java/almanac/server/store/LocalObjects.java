@@ -28,6 +28,7 @@ final class LocalObjects implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
 
     private final Catalog catalog = new Catalog();
+    private final RecentObjects recent = new RecentObjects();
     private final Set<LogFile> logFiles = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> arriving = new ConcurrentHashMap<>();
     private final AtomicLong logNumbers = new AtomicLong();
@@ -78,6 +79,9 @@ final class LocalObjects implements AutoCloseable {
             throw new IllegalArgumentException(name + " is too large for a log");
         }
         space.claim(seal.sealedBytes(), lane);
+        if (lane == Lane.PROMPT) {
+            recent.add(seal, sealed.slice(sealed.position() + seal.prefixBytes(), seal.length()));
+        }
         return (lane == Lane.PROMPT ? promptLog : bulkLog)
                 .append(seal, sealed, stored -> publish(stored, condition))
                 .whenComplete((done, failure) -> space.settle(seal.sealedBytes()));
@@ -94,6 +98,13 @@ final class LocalObjects implements AutoCloseable {
             arriving.computeIfPresent(name, (key, count) -> count == 1 ? null : count - 1);
             space.settle(reader.seal().sealedBytes());
         }
+    }
+
+    /** A range of a durable object, if it can be had without the disk. */
+    @Nullable
+    ByteBuffer fromMemory(Wire.Range range) {
+        Stored stored = catalog.find(range.name());
+        return stored == null ? null : recent.find(stored.seal(), range.offset(), range.length());
     }
 
     boolean isArriving(String name) {

@@ -18,6 +18,9 @@ final class LocalReads {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReads.class);
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
+    private static final ThreadLocal<ByteBuffer> SCRATCH =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(16 * Seal.BLOCK_BYTES));
+
     private interface Reading {
         Wire.Answer from(Seal seal, FileChannel channel, long start) throws IOException;
     }
@@ -44,9 +47,15 @@ final class LocalReads {
             int count = Math.ceilDiv(range.offset() + range.length(), Seal.BLOCK_BYTES) - first;
             int from = first * Seal.BLOCK_BYTES;
             int length = Math.min(count * Seal.BLOCK_BYTES, seal.length() - from);
-            ByteBuffer blocks = Disk.read(channel, start + seal.prefixBytes() + from, length);
-            seal.verify(first, Disk.read(channel, start + Seal.HEADER_BYTES + 4L * first, 4 * count), blocks);
-            return new Wire.Answer(Wire.Found.YES, blocks.slice(range.offset() - from, range.length()));
+            ByteBuffer scratch = SCRATCH.get();
+            boolean small = length <= scratch.capacity();
+            ByteBuffer blocks = small ? scratch.clear().limit(length) : ByteBuffer.allocate(length);
+            Disk.from(channel, start + seal.prefixBytes() + from).fill(blocks);
+            seal.verify(first, Disk.read(channel, start + Seal.HEADER_BYTES + 4L * first, 4 * count), blocks.flip());
+            ByteBuffer wanted = blocks.slice(range.offset() - from, range.length());
+            return new Wire.Answer(
+                    Wire.Found.YES,
+                    small ? ByteBuffer.allocate(range.length()).put(wanted).flip() : wanted);
         });
     }
 

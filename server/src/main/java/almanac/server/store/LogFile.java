@@ -31,6 +31,7 @@ final class LogFile {
     private static final int CHECKSUM_AT = 5;
     private static final int GROUP_AT = 9;
     private static final int NAME_AT = 14;
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(1 << 20);
     private static final byte LIVE = 0;
     private static final byte DELETED = (byte) 0xd5;
 
@@ -39,6 +40,7 @@ final class LogFile {
     private final long number;
     private final int salt;
     private final AtomicLong liveBytes = new AtomicLong();
+    private int zeroedTo;
     private volatile int size;
     private volatile boolean finished;
 
@@ -86,10 +88,20 @@ final class LogFile {
         return new Stored.InLog(seal, this, size + start);
     }
 
+    /**
+     * The file grows by zeros ahead of the records. A sync into blocks that exist writes no metadata, so it queues at
+     * the disk half as often.
+     */
     void append(ByteBuffer group) throws IOException {
         int start = size;
         size = start + group.remaining();
         Disk.write(channel, start, group);
+        if (size > zeroedTo) {
+            // A file that gets little is given little.
+            int ahead = Math.min(size, ZEROS.capacity());
+            Disk.write(channel, size, ZEROS.slice(0, ahead));
+            zeroedTo = size + ahead;
+        }
         channel.force(false);
     }
 

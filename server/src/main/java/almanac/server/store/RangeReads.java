@@ -31,7 +31,10 @@ final class RangeReads {
     private static final class Get {
         final Wire.Range range;
         final Search search;
-        final long startNanos = System.nanoTime();
+        /** Since when it has waited for an answer: from the call, and again from when it was first sent. */
+        long sinceNanos = System.nanoTime();
+
+        boolean sent;
         final CompletableFuture<byte[]> result = new CompletableFuture<>();
         /** How many nodes have this get, queued or sent, and how many of those are not late with it. */
         int asking;
@@ -46,6 +49,7 @@ final class RangeReads {
 
     private static final class Batch {
         final List<Get> gets = new ArrayList<>();
+        final long sentNanos = System.nanoTime();
         boolean late;
     }
 
@@ -65,6 +69,8 @@ final class RangeReads {
     private final Set<Get> open = ConcurrentHashMap.newKeySet();
     private final Queue<Get> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean wakeUpPending = new AtomicBoolean();
+    private long usualNanos;
+    private long lastAnswerNanos = System.nanoTime();
     private volatile boolean closed;
 
     RangeReads(Line line, Lane lane, Placement placement) {
@@ -155,6 +161,8 @@ final class RangeReads {
             }
             if (!get.result.isDone()) {
                 get.awaited += overtaken ? 1 : 0;
+                get.sinceNanos = get.sent ? get.sinceNanos : batch.sentNanos;
+                get.sent = true;
                 batch.gets.add(get);
                 ranges.add(get.range);
                 bytes += get.range.length();
@@ -164,7 +172,7 @@ final class RangeReads {
             return;
         }
         outbox.inFlight++;
-        Runnable cancelHedge = line.after(lane == Lane.PROMPT ? 20 : 500, () -> hedge(outbox, batch));
+        Runnable cancelHedge = line.after(hedgeMillis(), () -> hedge(outbox, batch));
         line.post(replica.node(), Wire.READ, Wire.RANGES.encode(ranges), Patience.with(lane, replica))
                 .thenApply(Wire.ANSWERS::decode)
                 .whenComplete((answers, failure) -> {
@@ -173,6 +181,12 @@ final class RangeReads {
                         answered(replica, batch, answers);
                     }
                 });
+    }
+
+    /** Longer when answers are slow in general, since asking twice would then only add to the load. */
+    private long hedgeMillis() {
+        long least = lane == Lane.PROMPT ? 20 : 200;
+        return Math.clamp(4 * usualNanos / 1_000_000, least, 10 * least);
     }
 
     private void hedge(Outbox outbox, Batch batch) {
@@ -192,6 +206,10 @@ final class RangeReads {
     private void answered(Replica replica, Batch batch, @Nullable List<Wire.Answer> answers) {
         Outbox outbox = outbox(replica);
         outbox.inFlight--;
+        if (answers != null) {
+            lastAnswerNanos = System.nanoTime();
+            usualNanos += (lastAnswerNanos - batch.sentNanos - usualNanos) / 8;
+        }
         outbox.lateInFlight -= batch.late ? 1 : 0;
         for (int i = 0; i < batch.gets.size(); i++) {
             Get get = batch.gets.get(i);
@@ -219,11 +237,12 @@ final class RangeReads {
         }
     }
 
+    /** A get that is only waiting its turn, in a queue that moves, is not given up. */
     private void expire() {
         long limitNanos = (lane == Lane.PROMPT ? Patience.PROMPT_MILLIS : Patience.BULK_MILLIS) * 1_000_000;
         long now = System.nanoTime();
         for (Get get : open) {
-            if (now - get.startNanos > limitNanos) {
+            if (now - get.sinceNanos > limitNanos && (get.sent || now - lastAnswerNanos > limitNanos / 2)) {
                 fail(get, get.search.verdict());
             }
         }

@@ -135,6 +135,15 @@ final class Wire {
 
     private Wire() {}
 
+    static Buffer encode(List<Answer> answers) {
+        return ANSWERS.encode(
+                answers,
+                8
+                        + answers.stream()
+                                .mapToInt(answer -> 5 + answer.bytes.remaining())
+                                .sum());
+    }
+
     /** The buffer's bytes, not copied. */
     static ByteBuffer view(Buffer buffer) {
         return ((BufferInternal) buffer).getByteBuf().nioBuffer().slice();

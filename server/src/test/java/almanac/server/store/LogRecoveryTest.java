@@ -26,7 +26,7 @@ class LogRecoveryTest {
     @Test
     void aTailTornAtAnyByteLosesOnlyTheUnansweredPut() throws IOException {
         Path log = write("a", "b");
-        byte[] whole = Files.readAllBytes(log);
+        byte[] whole = records(log, 2);
         for (int kept = whole.length / 2; kept < whole.length; kept++) {
             byte[] cut = Arrays.copyOf(whole, kept);
             for (byte[] torn : List.of(cut, Arrays.copyOf(cut, whole.length))) {
@@ -39,7 +39,7 @@ class LogRecoveryTest {
     @Test
     void damageToAnyByteCostsAtMostItsOwnObject() throws IOException {
         Path log = write("a", "b", "c");
-        byte[] whole = Files.readAllBytes(log);
+        byte[] whole = records(log, 3);
         int recordBytes = whole.length / 3;
         for (int at = recordBytes; at < 2 * recordBytes; at++) {
             byte[] damaged = whole.clone();
@@ -75,6 +75,11 @@ class LogRecoveryTest {
             objects.delete(List.of("a"));
         }
         assertThat(recover("a", "b")).containsExactly(Wire.Found.NO, Wire.Found.YES);
+    }
+
+    /** The file without the zeros that follow its records. */
+    private static byte[] records(Path log, int count) throws IOException {
+        return Arrays.copyOf(Files.readAllBytes(log), count * LogFile.recordBytes(new Seal("a", LENGTH, 0, 0)));
     }
 
     private Path write(String... names) throws IOException {

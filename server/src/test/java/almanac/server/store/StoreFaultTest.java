@@ -179,6 +179,7 @@ class StoreFaultTest {
         start(3, Map.of("store_scrub_pause_millis", "20", "store_scrub_mib_per_second", "1000"));
         putSome("rot");
         IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
+        forgetMemory();
         for (String name : saved.keySet()) {
             corrupt(0, name);
             corrupt(1, name);
@@ -200,6 +201,7 @@ class StoreFaultTest {
     void theOnlyCopyBeingCorruptIsUnavailableNotMissing() throws IOException {
         start(1, Map.of());
         putSome("rot");
+        forgetMemory();
         for (Map.Entry<String, Integer> object : saved.entrySet()) {
             String name = object.getKey();
             int length = object.getValue();
@@ -313,6 +315,12 @@ class StoreFaultTest {
 
     private void start(int nodes, Map<String, String> settings) {
         cluster = new StoreCluster(folder, nodes, settings);
+        cluster.startAll();
+    }
+
+    /** Recent objects are served from memory, which a restart empties. */
+    private void forgetMemory() {
+        cluster.stopAll();
         cluster.startAll();
     }
 
