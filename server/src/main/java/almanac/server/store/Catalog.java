@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -16,21 +18,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The durable objects of this node: by name, in name order, and in order of arrival. It does no I/O. Changes take its
- * lock, and reads don't.
+ * lock, and lookups don't.
  */
 final class Catalog {
     private record Entry(Stored stored, long arrival, long arrivedAtNanos) {}
 
     private final Map<String, Entry> byName = new ConcurrentHashMap<>();
     private final ConcurrentNavigableMap<String, Entry> inNameOrder = new ConcurrentSkipListMap<>();
-    private final ConcurrentNavigableMap<Long, Entry> inArrivalOrder = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Entry> inArrivalOrder = new TreeMap<>();
     private final Cache<String, Boolean> recentlyDeleted = Caffeine.newBuilder()
             .maximumSize(300_000)
             .expireAfterWrite(Duration.ofMinutes(10))
             .executor(Runnable::run)
             .build();
     private final long run = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-    private volatile long lastArrival;
+    private long lastArrival;
     private volatile long largeBytes;
     private volatile long largeFiles;
 
@@ -79,8 +81,11 @@ final class Catalog {
         return seals;
     }
 
-    /** What arrived after a cursor, and long enough ago. A cursor from another run starts again from the beginning. */
-    Wire.Arrivals arrivals(Wire.Cursor cursor, long minAgeMillis) {
+    /**
+     * What arrived after a cursor, and long enough ago. A cursor from another run starts again from the beginning. It
+     * takes the lock, or an object that was being rewritten could slip from before the end to after it.
+     */
+    synchronized Wire.Arrivals arrivals(Wire.Cursor cursor, long minAgeMillis) {
         long last = lastArrival;
         long reached = cursor.run() == run ? cursor.arrival() : 0;
         long now = System.nanoTime();

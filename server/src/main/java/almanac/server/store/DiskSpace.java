@@ -2,7 +2,6 @@ package almanac.server.store;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.port.ObjectStore.Lane;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -37,8 +36,8 @@ final class DiskSpace {
     }
 
     /** Never blocks. Each claim is followed by {@link #settle}, however the write ends. */
-    void claim(long bytes, Lane lane) {
-        long floor = lane == Lane.BULK ? reserveBytes : reserveBytes / 8;
+    void claim(long bytes, Purpose purpose) {
+        long floor = reserveBytes * purpose.sixteenthsLeft / 16;
         if (freeBytes.getAndUpdate(free -> free - bytes < floor ? free : free - bytes) - bytes < floor) {
             throw full();
         }

@@ -13,6 +13,8 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -93,7 +95,7 @@ final class LaneServer implements AutoCloseable {
                 offload(readers, request, () -> send(request, name));
             }
         } else if (path.equals(Wire.STATE)) {
-            request.response().end(Wire.FLAG.encode(node.objects.space().hasRoomForUploads()));
+            reply(request, 200, Wire.FLAG.encode(node.objects.space().hasRoomForUploads()));
         } else if (contentLength(request) > Wire.MAX_REQUEST_BYTES) {
             throw ErrorCode.TOO_LARGE.because("split the request");
         } else if (path.equals(Wire.READ)) {
@@ -101,9 +103,7 @@ final class LaneServer implements AutoCloseable {
         } else {
             // Freeing files is slow, and mustn't hold up reads.
             ExecutorService pool = path.equals(Wire.DELETE) || path.equals(Wire.VERIFY) ? writers : readers;
-            request.body()
-                    .onSuccess(body ->
-                            offload(pool, request, () -> request.response().end(answer(path, body))));
+            request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(path, body))));
         }
     }
 
@@ -151,7 +151,7 @@ final class LaneServer implements AutoCloseable {
             }
             answers.add(new Wire.Answer(Wire.Found.YES, bytes));
         }
-        request.response().end(Wire.encode(answers));
+        reply(request, 200, Wire.encode(answers));
     }
 
     private void readRest(HttpServerRequest request, List<Wire.Range> ranges, List<Wire.Answer> answers) {
@@ -167,7 +167,7 @@ final class LaneServer implements AutoCloseable {
             boolean unsure = answer.found() == Wire.Found.NO && !ready;
             answers.add(unsure ? new Wire.Answer(Wire.Found.UNSURE, answer.bytes()) : answer);
         }
-        request.response().end(Wire.encode(answers));
+        reply(request, 200, Wire.encode(answers));
     }
 
     private void put(HttpServerRequest request, String name) {
@@ -176,7 +176,7 @@ final class LaneServer implements AutoCloseable {
                     .onSuccess(body -> guarded(
                             request,
                             () -> node.objects
-                                    .saveSmall(name, Wire.view(body), lane, old -> true)
+                                    .saveSmall(name, Wire.view(body), Purpose.put(lane), old -> true)
                                     .whenComplete((done, failure) -> finish(request, failure))));
             return;
         }
@@ -184,7 +184,7 @@ final class LaneServer implements AutoCloseable {
         try {
             writers.execute(() -> guarded(request, () -> {
                 try (body) {
-                    node.objects.saveLarge(name, body, lane, old -> true);
+                    node.objects.saveLarge(name, body, Purpose.put(lane), old -> true);
                 }
                 finish(request, null);
             }));
@@ -204,7 +204,9 @@ final class LaneServer implements AutoCloseable {
                 node.reads.verify(name, bytes -> {});
                 throw ErrorCode.UNAVAILABLE.because("the object's file is gone");
             }
-            request.response().sendFile(channel).onComplete(sent -> guarded(request, channel::close));
+            onLoop(
+                    request,
+                    () -> request.response().sendFile(channel).onComplete(sent -> guarded(request, channel::close)));
             return;
         }
         Wire.Answer answer = node.reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
@@ -214,7 +216,7 @@ final class LaneServer implements AutoCloseable {
             case CORRUPT -> Wire.CORRUPT_STATUS;
             case UNSURE, OUTSIDE -> Wire.UNSURE_STATUS;
         };
-        request.response().setStatusCode(status).end(Wire.wrap(answer.bytes()));
+        reply(request, status, Wire.wrap(answer.bytes()));
     }
 
     private static long contentLength(HttpServerRequest request) {
@@ -238,11 +240,28 @@ final class LaneServer implements AutoCloseable {
     }
 
     private static void finish(HttpServerRequest request, @Nullable Throwable failure) {
-        if (!request.response().ended() && !request.response().closed()) {
-            int status = failure == null
-                    ? 200
-                    : codeOf(AlmanacException.unwrap(failure)).status();
-            request.response().setStatusCode(status).end();
+        reply(
+                request,
+                failure == null ? 200 : codeOf(AlmanacException.unwrap(failure)).status(),
+                Buffer.buffer());
+    }
+
+    private static void reply(HttpServerRequest request, int status, Buffer body) {
+        onLoop(request, () -> {
+            if (!request.response().ended() && !request.response().closed()) {
+                request.response().setStatusCode(status).end(body);
+            }
+        });
+    }
+
+    /**
+     * Answers leave from the event loop. From another thread, the next request could arrive before Vert.x has noted the
+     * answer, and would be buffered as a pipelined one, out of {@link IncomingBody}'s reach.
+     */
+    private static void onLoop(HttpServerRequest request, Runnable task) {
+        ContextInternal context = ((ConnectionBase) request.connection()).context();
+        if (!context.nettyEventLoop().isShuttingDown()) {
+            context.emit(ignored -> task.run());
         }
     }
 

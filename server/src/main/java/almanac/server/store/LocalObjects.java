@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 final class LocalObjects implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalObjects.class);
 
+    private static final String FORMAT_AND_LOCK = "format-1";
+
     private final Catalog catalog = new Catalog();
     private final RecentObjects recent = new RecentObjects();
     private final Set<LogFile> logFiles = ConcurrentHashMap.newKeySet();
@@ -40,7 +42,13 @@ final class LocalObjects implements AutoCloseable {
     private final SmallObjectLog bulkLog;
 
     LocalObjects(Path folder, StoreSettings settings) throws IOException {
-        lock = FileChannel.open(Disk.createFolder(folder).resolve("lock"), CREATE, WRITE);
+        for (Path path : Disk.durableFiles(folder)) {
+            // Records of a newer format would look like damage, and their logs would be deleted.
+            if (path.getFileName().toString().startsWith("format-") && !path.endsWith(FORMAT_AND_LOCK)) {
+                throw new IOException(folder + " was written by a newer release; use that release");
+            }
+        }
+        lock = FileChannel.open(folder.resolve(FORMAT_AND_LOCK), CREATE, WRITE);
         if (lock.tryLock() == null) {
             lock.close();
             throw new IOException("another process is using " + folder + "; stop it first");
@@ -73,27 +81,27 @@ final class LocalObjects implements AutoCloseable {
 
     /** Never blocks. The condition is asked, once the object is durable, about what has its name then. */
     CompletableFuture<Void> saveSmall(
-            String name, ByteBuffer sealed, Lane lane, Predicate<@Nullable Stored> condition) {
+            String name, ByteBuffer sealed, Purpose purpose, Predicate<@Nullable Stored> condition) {
         Seal seal = Seal.verified(name, sealed);
         if (seal.length() > Stored.MAX_SMALL_BYTES) {
             throw new IllegalArgumentException(name + " is too large for a log");
         }
-        space.claim(seal.sealedBytes(), lane);
-        if (lane == Lane.PROMPT) {
+        space.claim(seal.sealedBytes(), purpose);
+        if (purpose.lane == Lane.PROMPT) {
             recent.add(seal, sealed.slice(sealed.position() + seal.prefixBytes(), seal.length()));
         }
-        return (lane == Lane.PROMPT ? promptLog : bulkLog)
+        return (purpose.lane == Lane.PROMPT ? promptLog : bulkLog)
                 .append(seal, sealed, stored -> publish(stored, condition))
                 .whenComplete((done, failure) -> space.settle(seal.sealedBytes()));
     }
 
-    void saveLarge(String name, Seal.Source source, Lane lane, Predicate<@Nullable Stored> condition)
+    void saveLarge(String name, Seal.Source source, Purpose purpose, Predicate<@Nullable Stored> condition)
             throws IOException {
         SealedReader reader = new SealedReader(name, source);
-        space.claim(reader.seal().sealedBytes(), lane);
+        space.claim(reader.seal().sealedBytes(), purpose);
         arriving.merge(name, 1, Integer::sum);
         try {
-            publish(largeFiles.write(reader, lane), condition);
+            publish(largeFiles.write(reader, purpose.lane), condition);
         } finally {
             arriving.computeIfPresent(name, (key, count) -> count == 1 ? null : count - 1);
             space.settle(reader.seal().sealedBytes());

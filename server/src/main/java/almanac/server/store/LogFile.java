@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of small objects, written in groups with one sync each. A record is {@code magic and version | state |
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a random salt from the file's name, so content that imitates a record is never taken for one.
  */
 final class LogFile {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
     private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}-[0-9a-f]{8}\\.log");
     private static final int MAGIC_AND_VERSION = 0x414c5201;
     private static final int STATE_AT = 4;
@@ -113,17 +116,26 @@ final class LogFile {
         ByteBuffer bytes = Disk.read(channel, 0, size);
         List<Stored.InLog> records = new ArrayList<>();
         int lastGroup = 0;
+        int expected = 0;
         for (int position = 0; position + NAME_AT < size; ) {
             Stored.InLog record = decode(bytes, position);
             if (record == null) {
                 position++;
                 continue;
             }
+            if (position != expected) {
+                LOG.warn(
+                        "{} is damaged from byte {} to {}; a peer must supply what was there",
+                        path,
+                        expected,
+                        position);
+            }
             lastGroup = bytes.getInt(position + GROUP_AT);
             if (bytes.get(position + STATE_AT) != DELETED) {
                 records.add(record);
             }
             position += recordBytes(record.seal());
+            expected = position;
         }
         int synced = lastGroup;
         records.removeIf(record -> record.position() >= synced && !isWhole(bytes, record));

@@ -32,7 +32,7 @@ final class PeerCopies {
      * Returns false if an object is already on its way here, so that the caller must look again. An object that the
      * peer has lost or deleted meanwhile is passed over.
      */
-    boolean copy(Replica peer, List<Seal> offered) throws IOException {
+    boolean copy(Replica peer, List<Seal> offered, Purpose purpose) throws IOException {
         boolean settled = true;
         List<Seal> batch = new ArrayList<>();
         int batchBytes = 0;
@@ -48,33 +48,33 @@ final class PeerCopies {
                 batch.add(seal);
                 batchBytes += seal.sealedBytes();
                 if (batchBytes > Stored.MAX_SMALL_BYTES) {
-                    copyBatch(peer, batch);
+                    copyBatch(peer, batch, purpose);
                     batchBytes = 0;
                 }
             }
-            copyBatch(peer, batch);
+            copyBatch(peer, batch, purpose);
         } finally {
             release(batch);
         }
         return settled;
     }
 
-    private void copyBatch(Replica peer, List<Seal> batch) throws IOException {
+    private void copyBatch(Replica peer, List<Seal> batch, Purpose purpose) throws IOException {
         List<Seal> small = new ArrayList<>();
         for (Seal seal : batch) {
             if (seal.length() <= Stored.MAX_SMALL_BYTES) {
                 small.add(seal);
             } else {
-                copyLarge(peer, seal);
+                copyLarge(peer, seal, purpose);
             }
         }
         if (!small.isEmpty()) {
-            copySmall(peer, small);
+            copySmall(peer, small, purpose);
         }
         release(batch);
     }
 
-    private void copySmall(Replica peer, List<Seal> seals) {
+    private void copySmall(Replica peer, List<Seal> seals, Purpose purpose) {
         List<Wire.Range> ranges = seals.stream()
                 .map(seal -> new Wire.Range(seal.name(), Wire.Range.SEALED, 0))
                 .toList();
@@ -85,16 +85,16 @@ final class PeerCopies {
         for (int i = 0; i < seals.size(); i++) {
             if (answers.get(i).found() == Wire.Found.YES) {
                 Seal seal = seals.get(i);
-                saves.add(objects.saveSmall(seal.name(), answers.get(i).bytes(), Lane.BULK, improves(seal)));
+                saves.add(objects.saveSmall(seal.name(), answers.get(i).bytes(), purpose, improves(seal)));
             }
         }
         saves.forEach(CompletableFuture::join);
     }
 
-    private void copyLarge(Replica peer, Seal seal) throws IOException {
+    private void copyLarge(Replica peer, Seal seal, Purpose purpose) throws IOException {
         String name = seal.name();
         Wire.Found found = Downloads.fetch(
-                line, peer, name, false, source -> objects.saveLarge(name, source, Lane.BULK, improves(seal)));
+                line, peer, name, false, source -> objects.saveLarge(name, source, purpose, improves(seal)));
         if (found == Wire.Found.UNSURE) {
             throw new IOException(
                     "could not copy " + name + " from " + peer.node().id());

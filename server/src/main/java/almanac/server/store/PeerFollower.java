@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the order in which objects arrive at one peer, and copies those that this node should hold and lacks. The
@@ -21,6 +22,7 @@ final class PeerFollower {
     private final Predicate<String> belongsHere;
     private final long settleMillis;
     private Wire.Cursor cursor = Wire.Cursor.START;
+    private Wire.@Nullable Arrivals unfinished;
     private long passStartNanos = System.nanoTime();
     private volatile boolean reconciled;
     private volatile List<Seal> lacking = List.of();
@@ -36,28 +38,35 @@ final class PeerFollower {
 
     /** Blocks until this node has all that the peer shows, or must wait for something. */
     void catchUp() throws IOException {
-        if (reconciled && System.nanoTime() - passStartNanos > FULL_PASS_NANOS) {
+        if (reconciled && unfinished == null && System.nanoTime() - passStartNanos > FULL_PASS_NANOS) {
             passStartNanos = System.nanoTime();
             cursor = Wire.Cursor.START;
         }
         Wire.Arrivals page;
         do {
-            Wire.Since since = new Wire.Since(cursor, reconciled ? settleMillis : 0);
-            page = Wire.PAGE.decode(
-                    line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
-                            .join());
+            // An unfinished page is kept. A longer one would hold new puts in flight, and might never finish.
+            page = unfinished != null ? unfinished : nextPage();
+            unfinished = page;
             lacking = page.seals().stream()
                     .filter(seal -> copies.wants(seal) && belongsHere.test(seal.name()))
                     .toList();
-            if (!copies.copy(peer, lacking)) {
+            if (!copies.copy(peer, lacking, reconciled ? Purpose.BULK_PUT : Purpose.RECOVERY)) {
                 return;
             }
+            unfinished = null;
             lacking = List.of();
             cursor = page.reached();
             if (cursor.arrival() == page.lastArrival()) {
                 reconciled = true;
             }
         } while (page.seals().size() == Wire.MAX_PAGE);
+    }
+
+    private Wire.Arrivals nextPage() {
+        Wire.Since since = new Wire.Since(cursor, reconciled ? settleMillis : 0);
+        return Wire.PAGE.decode(
+                line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
+                        .join());
     }
 
     boolean isReconciled() {

@@ -43,7 +43,7 @@ final class Upkeep {
             String name = stored.seal().name();
             for (Replica peer : placement.ranked(name)) {
                 if (!peer.equals(self) && !peer.isSuspect() && reads.isCorrupt(stored) && isCurrent(stored)) {
-                    copies.copy(peer, sealAt(peer, name));
+                    copies.copy(peer, sealAt(peer, name), Purpose.RECOVERY);
                 }
             }
         }
@@ -74,7 +74,7 @@ final class Upkeep {
                 page = pageAfter(page.getLast().name())) {
             for (Seal seal : page) {
                 List<Replica> holders = placement.holders(seal.name());
-                if (!holders.contains(self) && holders.stream().allMatch(holder -> hasSound(holder, seal))) {
+                if (!holders.contains(self) && holders.stream().allMatch(holder -> has(holder, seal))) {
                     objects.delete(List.of(seal.name()));
                 }
             }
@@ -88,7 +88,7 @@ final class Upkeep {
             if (isCurrent(record)) {
                 Wire.Answer answer = reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
                 if (answer.found() == Wire.Found.YES) {
-                    moves.add(objects.saveSmall(name, answer.bytes(), Lane.BULK, record::equals));
+                    moves.add(objects.saveSmall(name, answer.bytes(), Purpose.RECOVERY, record::equals));
                 }
             }
             if (moves.size() == MAX_MOVES_IN_FLIGHT) {
@@ -98,7 +98,7 @@ final class Upkeep {
         moves.forEach(CompletableFuture::join);
     }
 
-    private boolean hasSound(Replica holder, Seal seal) {
+    private boolean has(Replica holder, Seal seal) {
         return !holder.isSuspect() && sealAt(holder, seal.name()).stream().anyMatch(theirs -> !seal.supersedes(theirs));
     }
 

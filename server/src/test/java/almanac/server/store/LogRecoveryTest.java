@@ -2,8 +2,8 @@ package almanac.server.store;
 
 import static almanac.server.store.ObjectStoreContract.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -77,6 +77,14 @@ class LogRecoveryTest {
         assertThat(recover("a", "b")).containsExactly(Wire.Found.NO, Wire.Found.YES);
     }
 
+    @Test
+    void aFolderFromANewerReleaseIsLeftAlone() throws IOException {
+        Path log = write("a");
+        Files.createFile(folder.resolve("format-2"));
+        assertThatThrownBy(this::open).hasMessageContaining("newer release");
+        assertThat(log).exists();
+    }
+
     /** The file without the zeros that follow its records. */
     private static byte[] records(Path log, int count) throws IOException {
         return Arrays.copyOf(Files.readAllBytes(log), count * LogFile.recordBytes(new Seal("a", LENGTH, 0, 0)));
@@ -95,7 +103,7 @@ class LogRecoveryTest {
         byte[] prefix = Seal.prefixOf(name, content, 1);
         ByteBuffer sealed =
                 ByteBuffer.allocate(prefix.length + content.length).put(prefix).put(content);
-        objects.saveSmall(name, sealed.flip(), Lane.PROMPT, old -> true).join();
+        objects.saveSmall(name, sealed.flip(), Purpose.PROMPT_PUT, old -> true).join();
     }
 
     /** What a read of each name finds after a restart. Any bytes that it returns must be right. */

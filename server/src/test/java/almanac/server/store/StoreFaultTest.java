@@ -249,6 +249,17 @@ class StoreFaultTest {
     }
 
     @Test
+    void nodesWithFullDisksStillBecomeReady() {
+        start(3, Map.of("store_capacity_bytes", "" + (4 << 20)));
+        cluster.stop(2);
+        fill("prompt", 50_000, PROMPT, new ArrayList<>());
+        cluster.stopAll();
+
+        cluster.startAll();
+        assertContents();
+    }
+
+    @Test
     void aFewSurvivorsDoNotPinTheirLogs() {
         start(1, Map.of("store_log_file_bytes", "50000", "store_repair_millis", "2"));
         IntStream.range(0, 100).forEach(i -> put("pack/" + i, 5000, PROMPT));
