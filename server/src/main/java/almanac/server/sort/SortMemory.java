@@ -4,11 +4,10 @@ import almanac.engine.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,10 @@ final class SortMemory {
     private final Budget budget;
     private final Path folder;
     private final Executor disk;
-    private final Set<Shelf> shelves = new HashSet<>();
+    /** The open ones, by how much of each is in memory and not on its way out. */
+    private final NavigableSet<Shelf> shelves = new TreeSet<>(
+            Comparator.<Shelf>comparingLong(shelf -> shelf.stayingBytes).thenComparingLong(shelf -> shelf.number));
+
     private @Nullable CompletableFuture<Void> change;
     private long gatheredBytes;
     private long queuedBytes;
@@ -29,6 +31,7 @@ final class SortMemory {
     private long leavingBytes;
     private int writers;
     private long filesWritten;
+    private long shelvesMade;
 
     SortMemory(Budget budget, Path folder, Executor disk) {
         this.budget = budget;
@@ -70,7 +73,7 @@ final class SortMemory {
     }
 
     synchronized Shelf newShelf() {
-        Shelf shelf = new Shelf();
+        Shelf shelf = new Shelf(++shelvesMade);
         shelves.add(shelf);
         return shelf;
     }
@@ -93,9 +96,9 @@ final class SortMemory {
 
     private void evict() {
         while (writers < Lanes.DISK_THREADS && runBytes - leavingBytes > budget.evictAboveBytes()) {
-            Shelf largest = Collections.max(shelves, Comparator.comparingLong(shelf -> shelf.stayingBytes));
-            boolean urgent = runBytes >= budget.runBytes() && writers == 0;
-            if (largest.stayingBytes == 0 || (largest.stayingBytes <= Budget.SMALL_UPLOAD_BYTES && !urgent)) {
+            Shelf largest = shelves.last();
+            boolean nearlyFull = runBytes - leavingBytes > budget.runBytes() / 8 * 7;
+            if (largest.stayingBytes <= Budget.SMALL_UPLOAD_BYTES && !nearlyFull) {
                 return;
             }
             List<Place> batch = largest.claim();
@@ -164,13 +167,18 @@ final class SortMemory {
     /** The runs of one file, in file order. */
     final class Shelf {
         private final List<Place> places = new ArrayList<>();
+        private final long number;
         private long stayingBytes;
+
+        private Shelf(long number) {
+            this.number = number;
+        }
 
         void add(MemoryRun run) {
             synchronized (SortMemory.this) {
                 if (shelves.contains(this)) {
                     places.add(new Place(run, run.heldBytes()));
-                    stayingBytes += run.heldBytes();
+                    countStaying(run.heldBytes());
                     runBytes += run.heldBytes();
                     evict();
                 }
@@ -203,6 +211,12 @@ final class SortMemory {
             wake(null);
         }
 
+        private void countStaying(long change) {
+            shelves.remove(this);
+            stayingBytes += change;
+            shelves.add(this);
+        }
+
         /** Marks the oldest consecutive runs in memory as leaving. */
         private List<Place> claim() {
             List<Place> batch = new ArrayList<>();
@@ -216,7 +230,7 @@ final class SortMemory {
                     break;
                 }
             }
-            stayingBytes -= bytes;
+            countStaying(-bytes);
             leavingBytes += bytes;
             return batch;
         }
@@ -231,7 +245,7 @@ final class SortMemory {
             }
             if (written == null) {
                 batch.forEach(place -> place.leaving = false);
-                stayingBytes += bytes;
+                countStaying(bytes);
             } else {
                 int first = places.indexOf(batch.getFirst());
                 places.subList(first, first + batch.size()).clear();
