@@ -1,17 +1,175 @@
 package almanac.server.http;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.access.Grant;
+import almanac.engine.access.Grant.Access;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
+import io.netty.handler.codec.TooLongFrameException;
+import io.vertx.core.Context;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A node's HTTP port. */
+/** A node's HTTP port. It checks the token, then the right, then the options, and hands the request to its route. */
 public final class HttpApi {
-    public HttpApi(ClusterConfig cluster, NodeConfig self, PeerNetwork network, Engine engine, Operations operations) {}
+    private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+    private static final String BEARER = "Bearer ";
+    private static final int MAX_LINE_BYTES = 16 << 10;
+    private static final int MAX_HEADER_BYTES = 32 << 10;
+
+    private final NodeConfig self;
+    private final PeerNetwork network;
+    private final Engine engine;
+    private final Operations operations;
+    private final Capacity capacity;
+    private final Forwarder forwarder;
+    private final Routes routes;
+
+    public HttpApi(ClusterConfig cluster, NodeConfig self, PeerNetwork network, Engine engine, Operations operations) {
+        this.self = self;
+        this.network = network;
+        this.engine = engine;
+        this.operations = operations;
+        capacity = new Capacity(engine, 1000 * cluster.setting("stall_seconds", 60));
+        forwarder = new Forwarder(cluster, network, engine);
+        routes = new Routes(routes(cluster, engine, operations));
+    }
+
+    static List<Route> routes(ClusterConfig cluster, Engine engine, Operations operations) {
+        return Stream.of(
+                        new LookupRoutes(engine).routes(),
+                        new EditRoutes(engine).routes(),
+                        new TableRoutes(engine).routes(),
+                        new UploadRoutes(engine).routes(),
+                        new HistoryRoutes(engine).routes(),
+                        new AccessRoutes(engine).routes(),
+                        new NodeRoutes(cluster, engine, operations).routes(),
+                        new StaticFiles().routes())
+                .flatMap(List::stream)
+                .toList();
+    }
 
     /** Blocks until the node's url is bound, with one server on each of {@code loops} event loops. */
     public void listen(Vertx vertx, int loops) {
-        throw new UnsupportedOperationException("the routes are not written yet");
+        HttpServerOptions options = network.serverOptions(
+                        self.host(), self.url().getPort())
+                .setAcceptBacklog(4096)
+                .setTcpKeepAlive(true)
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES)
+                .setMaxChunkSize(256 << 10)
+                .setPerFrameWebSocketCompressionSupported(false)
+                .setPerMessageWebSocketCompressionSupported(false)
+                .setHttp2ClearTextEnabled(true)
+                .setHttp2ConnectionWindowSize(64 << 20)
+                // Nodes cancel the calls that they give up on, and that is no flood.
+                .setHttp2RstFloodMaxRstFramePerWindow(1_000_000)
+                .setInitialSettings(new Http2Settings()
+                        .setMaxConcurrentStreams(10_000)
+                        .setInitialWindowSize(8 << 20)
+                        .setMaxHeaderListSize(MAX_LINE_BYTES + MAX_HEADER_BYTES));
+        Supplier<Deployable> server = () -> context -> vertx.createHttpServer(options)
+                .requestHandler(request -> handle(request, context))
+                .invalidRequestHandler(request -> refuseMalformed(request, context))
+                .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
+                .listen();
+        vertx.deployVerticle(server, new DeploymentOptions().setInstances(loops))
+                .await();
+    }
+
+    private void handle(HttpServerRequest request, Context context) {
+        String path = requireNonNullElse(request.path(), "");
+        if (path.startsWith("/internal/") && operations.handleInternal(request)) {
+            return;
+        }
+        Exchange exchange = new Exchange(request, context, capacity, Routes.split(path));
+        CompletableFuture<Reply> reply;
+        try {
+            reply = authenticate(exchange);
+        } catch (RuntimeException e) {
+            reply = CompletableFuture.failedFuture(e);
+        }
+        reply.whenComplete((result, failure) -> exchange.onLoop(
+                () -> finish(exchange, failure == null ? result : Reply.error(Failures.problemOf(failure)))));
+    }
+
+    private CompletableFuture<Reply> authenticate(Exchange exchange) {
+        Routes.Entry entry = routes.find(exchange.request.method(), exchange.segments);
+        if (entry != null) {
+            exchange.setRoute(entry);
+            if (entry.route().guard() == Route.Guard.NONE) {
+                return entry.route().handler().apply(exchange);
+            }
+        }
+        String header = exchange.request.getHeader(HttpHeaders.AUTHORIZATION);
+        if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            throw ErrorCode.UNAUTHORIZED.because("The request has no token. Send 'Authorization: Bearer TOKEN'.");
+        }
+        String token = header.substring(BEARER.length()).strip();
+        Grant known = engine.tenants().recognize(token);
+        if (known != null) {
+            return admit(exchange, entry, known);
+        }
+        exchange.request.pause();
+        return capacity.run(() -> engine.tenants().authenticate(token))
+                .thenComposeAsync(grant -> admit(exchange, entry, grant), exchange::onLoop);
+    }
+
+    private CompletableFuture<Reply> admit(Exchange exchange, Routes.@Nullable Entry entry, Grant grant) {
+        exchange.setGrant(grant);
+        if (entry == null) {
+            return completedFuture(routes.refusal(exchange.segments));
+        }
+        Route route = entry.route();
+        switch (route.guard()) {
+            case NONE, ANY_TOKEN -> {}
+            case READ -> grant.require(exchange.path("{tenant}"), Access.READ);
+            case WRITE -> grant.require(exchange.path("{tenant}"), Access.WRITE);
+            // No tenant has an empty name, so only a token for all tenants passes.
+            case READ_ALL -> grant.require("", Access.READ);
+            case ADMIN -> grant.require("", Access.ADMIN);
+        }
+        exchange.readOptions();
+        if (route.guard() == Route.Guard.WRITE) {
+            EditRoutes.refuseMisplacedCondition(route, exchange.request);
+        }
+        if (!route.onBuilder() || (engine.builder() != null && network.isFromNode(exchange.request))) {
+            return route.handler().apply(exchange);
+        }
+        return forwarder.toBuilder(exchange, () -> route.handler().apply(exchange));
+    }
+
+    private void refuseMalformed(HttpServerRequest request, Context context) {
+        AlmanacException refusal = request.decoderResult().cause() instanceof TooLongFrameException
+                ? ErrorCode.TOO_LARGE.because("A request has at most " + MAX_LINE_BYTES + " bytes of URL and "
+                        + MAX_HEADER_BYTES + " of headers, and a key at most " + Limits.KEY_BYTES + ".")
+                : ErrorCode.INVALID_REQUEST.because(
+                        "The request is not valid HTTP. Percent-encode its URL, and check its headers.");
+        request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        finish(new Exchange(request, context, capacity, List.of()), Reply.error(refusal.problem()));
+    }
+
+    private void finish(Exchange exchange, Reply reply) {
+        int status = exchange.finish(reply);
+        operations.observe(exchange.routeName(), status, System.nanoTime() - exchange.startNanos);
     }
 }

@@ -1,15 +1,51 @@
 package almanac.server.resp;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Engine;
 import almanac.server.config.NodeConfig;
+import io.netty.channel.ChannelHandlerContext;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetSocket;
+import java.util.function.Supplier;
 
 /** A serving node's RESP port. */
 public final class RespServer {
-    public RespServer(NodeConfig self, Engine engine) {}
+    private final NodeConfig self;
+    private final Engine engine;
+
+    public RespServer(NodeConfig self, Engine engine) {
+        this.self = self;
+        this.engine = engine;
+    }
 
     /** Blocks until the port is bound, with one server on each of {@code loops} event loops. */
     public void listen(Vertx vertx, int loops) {
-        throw new UnsupportedOperationException("the commands are not written yet");
+        NetServerOptions options = new NetServerOptions()
+                .setHost(self.host())
+                .setPort(requireNonNull(self.respPort()))
+                .setAcceptBacklog(4096)
+                .setReuseAddress(true)
+                .setTcpNoDelay(true)
+                .setTcpKeepAlive(true);
+        Supplier<Deployable> server = () -> _ -> {
+            RespWriter writerOfLoop = new RespWriter();
+            return vertx.createNetServer(options)
+                    .connectHandler(socket -> takeOver(socket, writerOfLoop))
+                    .listen();
+        };
+        vertx.deployVerticle(server, new DeploymentOptions().setInstances(loops))
+                .await();
+    }
+
+    /** The connection reads ahead of Vert.x's own handler, which would copy and queue each buffer. */
+    private void takeOver(NetSocket socket, RespWriter writer) {
+        ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
+        RespConnection connection = new RespConnection(new Session(engine, writer), writer);
+        vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);
     }
 }

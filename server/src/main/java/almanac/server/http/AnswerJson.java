@@ -1,0 +1,160 @@
+package almanac.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
+import almanac.engine.serve.Answer;
+import almanac.format.Cells;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.Keys;
+import almanac.format.Schema;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/** Writes the replies to lookups as JSON, straight from the stored bytes of their rows. */
+final class AnswerJson {
+    static final int MAX_BYTES = 128 << 20;
+
+    private static final byte[][] ESCAPES = new byte[256][];
+    private static final byte[] QUOTE = {'"'};
+    private static final byte[] NULL = "null".getBytes(UTF_8);
+    private static final byte[] COMMA = {','};
+    private static final byte[] END_OF_ROW = {'"', '}'};
+
+    static {
+        for (int control = 0; control < ' '; control++) {
+            ESCAPES[control] = ("\\u00" + HexFormat.of().toHexDigits((byte) control)).getBytes(UTF_8);
+        }
+        ESCAPES['"'] = new byte[] {'\\', '"'};
+        ESCAPES['\\'] = new byte[] {'\\', '\\'};
+    }
+
+    private final Encoder out;
+
+    AnswerJson(long expectedBytes) {
+        out = new Encoder((int) Math.min(expectedBytes, 1 << 20));
+    }
+
+    /** Near enough to size a buffer, and to tell light work from heavy. */
+    static long expectedBytes(Keys keys, Answer answer) {
+        long rowOverhead = 0;
+        for (String column : answer.schema().columns()) {
+            rowOverhead += column.length() + 6;
+        }
+        return 256 + keys.bytes().length + answer.rows().bytes().length + (rowOverhead + 2) * keys.count();
+    }
+
+    static AlmanacException tooLarge() {
+        return ErrorCode.TOO_LARGE.because(
+                "The reply would hold more than " + (MAX_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
+    }
+
+    /** The reply to a GET of one row. */
+    static Reply ofRow(Keys key, Answer answer) {
+        AnswerJson json = new AnswerJson(expectedBytes(key, answer));
+        json.labels(answer);
+        List<String> cells = answer.rows().cells(0);
+        if (cells == null) {
+            return json.literal(",\"error\":{\"code\":\"" + ErrorCode.ROW_NOT_FOUND.code()
+                            + "\",\"message\":\"No row has that key at this version. Keys match exactly.\"}}")
+                    .reply(ErrorCode.ROW_NOT_FOUND.status());
+        }
+        json.literal(",\"row\":").row(openings(answer.schema()), key, answer, 0);
+        return json.literal("}").reply(200).with("ETag", Cells.etag(answer.schema(), cells));
+    }
+
+    AnswerJson rows(Keys keys, Answer answer) {
+        labels(answer);
+        literal(",\"rows\":[");
+        byte[][] openings = openings(answer.schema());
+        for (int index = 0; index < keys.count(); index++) {
+            if (index > 0) {
+                raw(COMMA);
+            }
+            if (answer.rows().found(index)) {
+                row(openings, keys, answer, index);
+            } else {
+                raw(NULL);
+            }
+            if (out.size() > MAX_BYTES) {
+                throw tooLarge();
+            }
+        }
+        return literal("]}");
+    }
+
+    AnswerJson error(Problem problem) {
+        raw(Reply.error(problem).body());
+        return this;
+    }
+
+    AnswerJson literal(String json) {
+        raw(json.getBytes(UTF_8));
+        return this;
+    }
+
+    Reply reply(int status) {
+        return new Reply(status, Reply.JSON_TYPE, Map.of(), out.array(), out.size());
+    }
+
+    private void labels(Answer answer) {
+        literal("{\"version\":" + answer.version() + ",\"stale\":" + answer.stale() + ",\"copy\":\"");
+        escape(answer.copy());
+        raw(QUOTE);
+    }
+
+    /** For each column, all that comes between the previous value's text and its own. */
+    private static byte[][] openings(Schema schema) {
+        byte[][] openings = new byte[schema.columns().size()][];
+        AnswerJson json = new AnswerJson(64);
+        for (int column = 0; column < openings.length; column++) {
+            json.out.clear();
+            json.literal(column == 0 ? "{\"" : "\",\"").escape(schema.columns().get(column));
+            openings[column] = json.literal("\":\"").out.toBytes();
+        }
+        return openings;
+    }
+
+    private void row(byte[][] openings, Keys keys, Answer answer, int index) {
+        byte[] cells = answer.rows().bytes();
+        int position = answer.rows().start(index);
+        for (int column = 0; column < openings.length; column++) {
+            raw(openings[column]);
+            if (column == answer.schema().keyIndex()) {
+                escape(keys.bytes(), keys.start(index), keys.ends()[index]);
+            } else {
+                Decoder cell = new Decoder(cells, position);
+                int length = cell.count();
+                position = cell.position() + length;
+                escape(cells, cell.position(), position);
+            }
+        }
+        raw(END_OF_ROW);
+    }
+
+    private void escape(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        escape(bytes, 0, bytes.length);
+    }
+
+    private void escape(byte[] text, int from, int to) {
+        int plainFrom = from;
+        for (int at = from; at < to; at++) {
+            byte[] escape = ESCAPES[text[at] & 0xff];
+            if (escape != null) {
+                out.raw(text, plainFrom, at - plainFrom);
+                raw(escape);
+                plainFrom = at + 1;
+            }
+        }
+        out.raw(text, plainFrom, to - plainFrom);
+    }
+
+    private void raw(byte[] bytes) {
+        out.raw(bytes, 0, bytes.length);
+    }
+}

@@ -1,0 +1,103 @@
+package almanac.server.http;
+
+import almanac.engine.Caller;
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.commit.Edit;
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Edits of one row, and batches of them. */
+final class EditRoutes {
+    static final String ROW = Route.TABLE + "/rows/{key}";
+
+    private static final List<String> EDIT_FIELDS = List.of("op", "key", "row");
+
+    private final Engine engine;
+
+    EditRoutes(Engine engine) {
+        this.engine = engine;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.of(HttpMethod.PUT, ROW, Route.Guard.WRITE, exchange -> write(exchange, Edit.Op.PUT)),
+                Route.of(HttpMethod.PATCH, ROW, Route.Guard.WRITE, exchange -> write(exchange, Edit.Op.PATCH)),
+                Route.of(HttpMethod.DELETE, ROW, Route.Guard.WRITE, this::delete),
+                Route.of(HttpMethod.POST, Route.TABLE + "/edits", Route.Guard.WRITE, this::batch));
+    }
+
+    /** A condition that would be ignored is a guard that is silently off. */
+    static void refuseMisplacedCondition(Route route, HttpServerRequest request) {
+        MultiMap headers = request.headers();
+        if (!route.path().equals(ROW)
+                && (headers.contains(HttpHeaders.IF_MATCH) || headers.contains(HttpHeaders.IF_NONE_MATCH))) {
+            throw ErrorCode.UNKNOWN_OPTION.because(
+                    "If-Match and If-None-Match apply only to an edit of one row. For an upload, declare a base.");
+        }
+    }
+
+    private CompletableFuture<Reply> write(Exchange exchange, Edit.Op op) {
+        return exchange.withJson(json -> save(exchange, List.of(ofRow(exchange, op, Fields.row(json)))));
+    }
+
+    private CompletableFuture<Reply> delete(Exchange exchange) {
+        return exchange.withoutFields(() -> save(exchange, List.of(ofRow(exchange, Edit.Op.DELETE, Map.of()))));
+    }
+
+    private CompletableFuture<Reply> batch(Exchange exchange) {
+        return exchange.withFields(List.of("edits"), fields -> {
+            List<Edit> edits = new ArrayList<>();
+            for (Object item : fields.list("edits")) {
+                edits.add(ofItem(Fields.ofObject(item, "An edit", EDIT_FIELDS)));
+            }
+            return save(exchange, edits);
+        });
+    }
+
+    private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        return exchange.commit(() -> engine.tables().edit(table, caller, edits));
+    }
+
+    private static Edit ofRow(Exchange exchange, Edit.Op op, Map<String, String> row) {
+        MultiMap headers = exchange.request.headers();
+        String ifNoneMatch = headers.get(HttpHeaders.IF_NONE_MATCH);
+        if (ifNoneMatch != null && !ifNoneMatch.equals("*")) {
+            throw ErrorCode.INVALID_REQUEST.because("An edit takes only 'If-None-Match: *'. Or use If-Match.");
+        }
+        List<String> ifMatch = headers.contains(HttpHeaders.IF_MATCH)
+                ? Stream.of(String.join(",", headers.getAll(HttpHeaders.IF_MATCH))
+                                .split(","))
+                        .map(EditRoutes::etag)
+                        .toList()
+                : null;
+        return new Edit(op, exchange.path("{key}"), row, ifMatch, ifNoneMatch != null);
+    }
+
+    /** Shells strip the quotes, and proxies that compress mark an ETag as weak. It names the same row all the same. */
+    private static String etag(String given) {
+        String bare = given.strip().replace("W/", "").replace("\"", "");
+        return bare.equals("*") ? bare : '"' + bare + '"';
+    }
+
+    private static Edit ofItem(Fields item) {
+        Edit.Op op = Edit.Op.valueOf(
+                item.requiredOneOf("op", "put", "patch", "delete").toUpperCase(Locale.ROOT));
+        Object row = item.get("row");
+        if (op == Edit.Op.DELETE && row != null) {
+            throw ErrorCode.INVALID_REQUEST.because("A delete has no row. Leave it out.");
+        }
+        return Edit.of(op, item.requiredText("key"), op == Edit.Op.DELETE ? Map.of() : Fields.row(row));
+    }
+}

@@ -1,0 +1,221 @@
+package almanac.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
+import almanac.engine.TableName;
+import almanac.engine.access.Grant;
+import io.netty.buffer.Unpooled;
+import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its head to its reply. It belongs to the connection's event loop, on which a route's handler is
+ * called; other threads may read its path, options and grant.
+ */
+final class Exchange {
+    /** Parsing or rendering this much holds an event loop up for well under a millisecond. */
+    static final int LIGHT_BYTES = 64 << 10;
+
+    private static final CharSequence IDEMPOTENCY_KEY = HttpHeaders.createOptimized("idempotency-key");
+    private static final CharSequence TYPE_OPTIONS = HttpHeaders.createOptimized("x-content-type-options");
+    private static final CharSequence NO_SNIFFING = HttpHeaders.createOptimized("nosniff");
+    private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
+
+    final HttpServerRequest request;
+    final Context context;
+    final Capacity capacity;
+    final List<String> segments;
+    final long startNanos = System.nanoTime();
+
+    private final Thread loop = Thread.currentThread();
+    private Routes.@Nullable Entry entry;
+    private @Nullable Grant grant;
+    private Fields options = Fields.NONE;
+    private Runnable cleanUp = () -> {};
+    private boolean bodyInvited;
+
+    Exchange(HttpServerRequest request, Context context, Capacity capacity, List<String> segments) {
+        this.request = request;
+        this.context = context;
+        this.capacity = capacity;
+        this.segments = segments;
+    }
+
+    void setRoute(Routes.Entry found) {
+        entry = found;
+    }
+
+    void setGrant(Grant found) {
+        grant = found;
+    }
+
+    void readOptions() {
+        options = Fields.ofQuery(request.query(), requireNonNull(entry).route().options());
+    }
+
+    String routeName() {
+        return entry == null ? "unknown" : entry.name();
+    }
+
+    Fields options() {
+        return options;
+    }
+
+    Grant grant() {
+        return requireNonNull(grant);
+    }
+
+    /** The decoded segment of the path that stands where the route has {@code variable}, braces included. */
+    String path(String variable) {
+        return StrictText.percentDecoded(
+                segments.get(requireNonNull(entry).segments().indexOf(variable)));
+    }
+
+    String tenant() {
+        String tenant = path("{tenant}");
+        TableName.check("tenant", tenant);
+        return tenant;
+    }
+
+    TableName table() {
+        return new TableName(path("{tenant}"), path("{table}"));
+    }
+
+    Caller caller() {
+        String key = request.getHeader(IDEMPOTENCY_KEY);
+        if (key == null) {
+            ThreadLocalRandom random = ThreadLocalRandom.current();
+            key = Ids.text(random.nextLong()) + Ids.text(random.nextLong() ^ startNanos);
+        }
+        return new Caller(grant().token(), key);
+    }
+
+    /** The declared length of the body, or -1. */
+    long contentLength() {
+        String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        return length == null ? -1 : StrictText.number("Content-Length", length, 0, Long.MAX_VALUE);
+    }
+
+    boolean isGzip() {
+        String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
+        return switch (encoding == null ? "identity" : encoding.toLowerCase(Locale.ROOT)) {
+            case "identity" -> false;
+            case "gzip", "x-gzip" -> true;
+            default ->
+                throw ErrorCode.INVALID_REQUEST.because("That Content-Encoding is not supported. Use gzip or none.");
+        };
+    }
+
+    /** Tells a client that sent {@code Expect: 100-continue} to go ahead. */
+    void inviteBody() {
+        if (awaitsInvitation() && !request.response().headWritten()) {
+            bodyInvited = true;
+            request.response().writeContinue();
+        }
+    }
+
+    /** Reads the body as JSON. {@code handler} runs on the event loop if the body is small, and else on a worker. */
+    CompletableFuture<Reply> withJson(Function<@Nullable Object, CompletableFuture<Reply>> handler) {
+        return JsonBody.read(this)
+                .thenCompose(body -> body.length <= LIGHT_BYTES
+                        ? handler.apply(StrictJson.parse(body))
+                        : CompletableFuture.supplyAsync(() -> StrictJson.parse(body), capacity.workers())
+                                .thenComposeAsync(handler, capacity.workers()));
+    }
+
+    /** Reads a body that is a JSON object, whose fields are among {@code known}. */
+    CompletableFuture<Reply> withFields(List<String> known, Function<Fields, CompletableFuture<Reply>> handler) {
+        return withJson(
+                json -> handler.apply(Fields.ofObject(json, "The body", known).and(options)));
+    }
+
+    /** For a write that takes no body: one that has fields, such as a misplaced option, is refused. */
+    CompletableFuture<Reply> withoutFields(Supplier<CompletableFuture<Reply>> handler) {
+        return withJson(json -> {
+            if (json != null) {
+                Fields.ofObject(json, "The body", List.of());
+            }
+            return handler.get();
+        });
+    }
+
+    /** Runs a task in the engine, and renders its result on a worker. Any thread. */
+    <T> CompletableFuture<Reply> run(Supplier<T> task, Function<T, Reply> render) {
+        return capacity.run(task).thenApplyAsync(render, capacity.workers());
+    }
+
+    /** Runs a task that returns the version that it committed. Any thread. */
+    CompletableFuture<Reply> commit(Supplier<Long> task) {
+        return capacity.run(task).thenApplyAsync(Reply::version, this::onLoop);
+    }
+
+    /** Any thread. */
+    void onLoop(Runnable action) {
+        if (Thread.currentThread().equals(loop)) {
+            action.run();
+        } else {
+            context.runOnContext(_ -> action.run());
+        }
+    }
+
+    /** Sets what frees the body's resources when the reply is sent. */
+    void onReply(Runnable action) {
+        cleanUp = action;
+    }
+
+    /** Sets the headers that every reply has. */
+    HttpServerResponse startReply(int status, String contentType) {
+        HttpServerResponse response = request.response().setStatusCode(status);
+        response.headers()
+                .set(HttpHeaders.CONTENT_TYPE, contentType)
+                .set(HttpHeaders.CACHE_CONTROL, NO_STORE)
+                .set(TYPE_OPTIONS, NO_SNIFFING);
+        if (awaitsInvitation() && !request.isEnded() && request.version() != HttpVersion.HTTP_2) {
+            // The client may or may not send its body now, so nothing more can be read from this connection.
+            response.putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        }
+        return response;
+    }
+
+    /** Ends the exchange, and returns its status. An error after a stream has begun aborts the stream. */
+    int finish(Reply reply) {
+        cleanUp.run();
+        HttpServerResponse response = request.response();
+        boolean streamed = reply.status() == Reply.STREAMED.status();
+        if (!streamed && response.headWritten()) {
+            response.reset(Drain.ABORTED);
+            return reply.status();
+        }
+        if (!streamed && !response.closed()) {
+            startReply(reply.status(), reply.contentType());
+            reply.headers().forEach(response::putHeader);
+            response.end(wrap(reply.body(), reply.length()));
+        }
+        Drain.restOf(this, grant != null);
+        return streamed ? response.getStatusCode() : reply.status();
+    }
+
+    /** A buffer over the array itself, not a copy. */
+    static Buffer wrap(byte[] bytes, int length) {
+        return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, 0, length));
+    }
+
+    private boolean awaitsInvitation() {
+        return !bodyInvited && "100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT));
+    }
+}

@@ -1,0 +1,102 @@
+package almanac.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.history.Reads;
+import almanac.format.Cells;
+import almanac.format.Schema;
+import almanac.server.csv.CsvExport;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+
+/** Sends an export. The reply's head waits for the first rows, so that an early failure still gets its own status. */
+final class ExportStream implements Reads.Output {
+    /** A piece is megabytes, so its reader gets this many stall timeouts before the version's files are let go. */
+    private static final int STALLS_PER_PIECE = 10;
+
+    private static final Pattern NUMBER = Pattern.compile("[-+]\\d*+\\.?\\d++([eE][-+]?\\d++)?|[-+]\\d++");
+
+    private final Exchange exchange;
+    private final TableName table;
+    private final boolean forSpreadsheet;
+    private volatile long version;
+    private volatile byte[] header = {};
+
+    ExportStream(Exchange exchange, TableName table, boolean forSpreadsheet) {
+        this.exchange = exchange;
+        this.table = table;
+        this.forSpreadsheet = forSpreadsheet;
+    }
+
+    @Override
+    public void begin(long exported, Schema schema) {
+        version = exported;
+        header = CsvExport.header(forSpreadsheet ? new Schema(inert(schema.columns()), schema.keyIndex()) : schema);
+    }
+
+    @Override
+    public byte[] format(Schema schema, List<byte[]> keys, List<byte[]> cells) {
+        if (!forSpreadsheet) {
+            return CsvExport.rows(schema, keys, cells);
+        }
+        return CsvExport.rows(
+                schema,
+                keys.stream()
+                        .map(key -> inert(new String(key, UTF_8)).getBytes(UTF_8))
+                        .toList(),
+                cells.stream()
+                        .map(row -> Cells.encode(inert(Cells.decode(row))))
+                        .toList());
+    }
+
+    @Override
+    public CompletableFuture<?> write(byte[] formatted) {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        exchange.onLoop(() -> Future.succeededFuture()
+                .compose(_ -> response().write(Exchange.wrap(formatted, formatted.length)))
+                .timeout(STALLS_PER_PIECE * exchange.capacity.stallMillis(), TimeUnit.MILLISECONDS)
+                .onSuccess(written::complete)
+                .onFailure(_ -> written.completeExceptionally(
+                        ErrorCode.REQUEST_TIMEOUT.because("The export was not read. Ask for it again."))));
+        return written;
+    }
+
+    /** On the event loop, once all rows are written. */
+    Reply end() {
+        if (!exchange.request.response().closed()) {
+            response().end();
+        }
+        return Reply.STREAMED;
+    }
+
+    private HttpServerResponse response() {
+        HttpServerResponse response = exchange.request.response();
+        if (!response.headWritten()) {
+            String fileName = table.table() + ".v" + version + ".csv";
+            exchange.startReply(200, "text/csv; charset=utf-8")
+                    .putHeader("Almanac-Version", Long.toString(version))
+                    .putHeader("Content-Disposition", "attachment; filename=\"" + fileName + "\"")
+                    .setChunked(true)
+                    .write(Buffer.buffer(header));
+        }
+        return response;
+    }
+
+    private static List<String> inert(List<String> cells) {
+        return cells.stream().map(ExportStream::inert).toList();
+    }
+
+    /** An apostrophe makes a spreadsheet show as text what it would run as a formula. Signed numbers are harmless. */
+    private static String inert(String cell) {
+        String start = cell.stripLeading();
+        boolean formula = !start.isEmpty() && "=+-@".indexOf(start.charAt(0)) >= 0;
+        return formula && !NUMBER.matcher(start).matches() ? "'" + cell : cell;
+    }
+}

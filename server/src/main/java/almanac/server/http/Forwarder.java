@@ -1,0 +1,96 @@
+package almanac.server.http;
+
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.PoolOptions;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Gets a request to its table's builder. Connections to builders have event loops of their own. */
+final class Forwarder {
+    private static final int MAX_CONNECTIONS_PER_BUILDER = 4096;
+    private static final int CONNECT_ATTEMPTS = 8;
+    private static final long RECONNECT_MILLIS = 250;
+
+    private final ClusterConfig cluster;
+    private final PeerNetwork network;
+    private final Engine engine;
+    private final HttpClientAgent client;
+
+    Forwarder(ClusterConfig cluster, PeerNetwork network, Engine engine) {
+        this.cluster = cluster;
+        this.network = network;
+        this.engine = engine;
+        client = PeerNetwork.eventLoops(2)
+                .createHttpClient(
+                        network.clientOptions().setMaxChunkSize(256 << 10).setKeepAliveTimeout(20),
+                        new PoolOptions()
+                                .setHttp1MaxSize(MAX_CONNECTIONS_PER_BUILDER)
+                                .setMaxWaitQueueSize(MAX_CONNECTIONS_PER_BUILDER));
+    }
+
+    /** {@code here} answers the request if this node turns out to be the builder. */
+    CompletableFuture<Reply> toBuilder(Exchange exchange, Supplier<CompletableFuture<Reply>> here) {
+        if (network.isFromNode(exchange.request)) {
+            throw ErrorCode.UNAVAILABLE.because(
+                    "Nodes disagree about which of them build. Give them all the same cluster.json.");
+        }
+        exchange.request.pause();
+        return attempt(exchange, here, CONNECT_ATTEMPTS);
+    }
+
+    /** Until a connection is made nothing has been sent, so a builder that has just died costs only a wait. */
+    private CompletableFuture<Reply> attempt(
+            Exchange exchange, Supplier<CompletableFuture<Reply>> here, int attemptsLeft) {
+        String builder = engine.builderFor(exchange.table());
+        if (builder.equals(engine.node().id())) {
+            return here.get();
+        }
+        NodeConfig node = cluster.node(builder);
+        HttpServerRequest request = exchange.request;
+        String uri = request.query() == null ? request.path() : request.path() + "?" + request.query();
+        return client.request(network.request(
+                        request.method(), node.host(), node.url().getPort(), ascii(uri)))
+                .toCompletionStage()
+                .toCompletableFuture()
+                .handleAsync(
+                        (onward, failure) -> {
+                            if (failure == null) {
+                                BooleanSupplier isLive =
+                                        () -> engine.node().members().isLive(builder);
+                                return new Relay(exchange, onward, builder, isLive).start();
+                            }
+                            if (attemptsLeft == 1) {
+                                throw Relay.unavailable(builder);
+                            }
+                            return exchange.context
+                                    .owner()
+                                    .timer(RECONNECT_MILLIS)
+                                    .toCompletionStage()
+                                    .thenCompose(_ -> attempt(exchange, here, attemptsLeft - 1));
+                        },
+                        exchange::onLoop)
+                .thenCompose(reply -> reply);
+    }
+
+    /** Escapes the bytes that a client sent unescaped, which would otherwise be encoded a second time. */
+    private static String ascii(String uri) {
+        StringBuilder escaped = new StringBuilder();
+        for (int at = 0; at < uri.length(); at++) {
+            char next = uri.charAt(at);
+            if (next > ' ' && next < 127) {
+                escaped.append(next);
+            } else {
+                escaped.append('%').append(HexFormat.of().toHexDigits((byte) next));
+            }
+        }
+        return escaped.toString();
+    }
+}

@@ -1,0 +1,126 @@
+package almanac.server.http;
+
+import static almanac.server.http.Reply.fields;
+
+import almanac.engine.Engine;
+import almanac.engine.Ids;
+import almanac.engine.Page;
+import almanac.engine.TableName;
+import almanac.engine.history.Reads;
+import almanac.format.Commit;
+import io.vertx.core.http.HttpMethod;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Commits, changes, pages of rows and exports. They read the store, so a builder answers and copies are spared. */
+final class HistoryRoutes {
+    private static final long MAX_POLL_MILLIS = 30_000;
+
+    private final Engine engine;
+
+    HistoryRoutes(Engine engine) {
+        this.engine = engine;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                read("/history", this::commits).taking(Route.PAGING),
+                read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms"),
+                read("/rows", this::rows).taking(Route.PAGING),
+                read("/export", this::export).taking("version", "spreadsheet"));
+    }
+
+    private static Route read(String path, Function<Exchange, CompletableFuture<Reply>> handler) {
+        return Route.of(HttpMethod.GET, Route.TABLE + path, Route.Guard.READ, handler)
+                .atBuilder();
+    }
+
+    private CompletableFuture<Reply> commits(Exchange exchange) {
+        TableName table = exchange.table();
+        String cursor = exchange.options().pageCursor();
+        int limit = exchange.options().pageLimit();
+        return exchange.run(
+                () -> engine.reads().commits(table, cursor, limit),
+                page -> Reply.page("commits", page, HistoryRoutes::commit));
+    }
+
+    private CompletableFuture<Reply> changes(Exchange exchange) {
+        TableName table = exchange.table();
+        Fields options = exchange.options();
+        String cursor = options.pageCursor();
+        long after = cursor == null ? options.number("after", 0) : Page.numbers(cursor, 1)[0];
+        int limit = options.pageLimit();
+        long waitMillis = Math.min(options.number("wait_ms", 0), MAX_POLL_MILLIS);
+        return exchange.run(() -> engine.reads().changes(table, after, limit, waitMillis), found -> {
+            Map<String, Object> reply = fields(
+                    "changes",
+                    found.changes().stream().map(HistoryRoutes::change).toList());
+            reply.put("version", found.through());
+            reply.put("next_cursor", found.more() ? Page.cursor(found.through()) : null);
+            return Reply.json(reply);
+        });
+    }
+
+    private CompletableFuture<Reply> rows(Exchange exchange) {
+        TableName table = exchange.table();
+        String cursor = exchange.options().pageCursor();
+        int limit = exchange.options().pageLimit();
+        return exchange.run(() -> engine.reads().rows(table, cursor, limit), page -> {
+            Map<String, Object> reply =
+                    fields("version", page.version(), "key", page.schema().key());
+            reply.put("columns", page.schema().columns());
+            reply.put("rows", page.rows().items());
+            reply.put("next_cursor", page.rows().next());
+            return Reply.json(reply);
+        });
+    }
+
+    private CompletableFuture<Reply> export(Exchange exchange) {
+        TableName table = exchange.table();
+        Long version = exchange.options().number("version");
+        ExportStream stream =
+                new ExportStream(exchange, table, exchange.options().flag("spreadsheet", false));
+        return exchange.capacity
+                .run(() -> {
+                    engine.reads().export(table, version, stream);
+                    return stream;
+                })
+                .thenApplyAsync(ExportStream::end, exchange::onLoop);
+    }
+
+    private static Map<String, Object> commit(Reads.Committed committed) {
+        Commit commit = committed.commit();
+        Map<String, Object> item = fields("version", committed.version());
+        item.put("time", Instant.ofEpochMilli(commit.wallMillis()).toString());
+        item.put("kind", kind(commit));
+        item.put("token", String.join(",", commit.tokens()));
+        item.put("inserts", commit.change().inserts().rows());
+        item.put("deletes", commit.change().deletes().rows());
+        item.put("rows", commit.rows());
+        item.put("upload", upload(commit));
+        return item;
+    }
+
+    private static Map<String, Object> change(Reads.Change change) {
+        if (change.key() != null) {
+            String op = change.row() == null ? "delete" : "put";
+            return fields("version", change.version(), "op", op, "key", change.key(), "row", change.row());
+        }
+        Commit commit = change.commit();
+        return fields(
+                "version", change.version(), "op", kind(commit), "key", null, "row", null, "upload", upload(commit));
+    }
+
+    private static String kind(Commit commit) {
+        return commit.kind().name().toLowerCase(Locale.ROOT);
+    }
+
+    private static @Nullable String upload(Commit commit) {
+        return commit.upload() == 0 ? null : Ids.text(commit.upload());
+    }
+}

@@ -1,0 +1,76 @@
+package almanac.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Page;
+import almanac.engine.Problem;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A whole reply. Its body is the first {@code length} bytes of the array. */
+record Reply(int status, String contentType, Map<String, String> headers, byte[] body, int length) {
+    static final String JSON_TYPE = "application/json";
+
+    /** Stands for a reply that its handler has streamed by itself. */
+    static final Reply STREAMED = of(0, "", new byte[0]);
+
+    private static final JsonMapper JSON = new JsonMapper();
+
+    static Reply of(int status, String contentType, byte[] body) {
+        return new Reply(status, contentType, Map.of(), body, body.length);
+    }
+
+    static Reply json(Object value) {
+        return json(200, value);
+    }
+
+    static Reply json(int status, Object value) {
+        return of(status, JSON_TYPE, JSON.writeValueAsBytes(value));
+    }
+
+    static Reply version(long version) {
+        return of(200, JSON_TYPE, ("{\"version\":" + version + "}").getBytes(UTF_8));
+    }
+
+    static <T> Reply page(String name, Page<T> page, Function<T, ?> item) {
+        return json(fields(name, page.items().stream().map(item).toList(), "next_cursor", page.next()));
+    }
+
+    static Reply error(Problem problem) {
+        Map<String, Object> body = fields("error", errorFields(problem));
+        if (problem.code() == ErrorCode.VERSION_NOT_REACHED) {
+            body.putAll(problem.details());
+        }
+        Reply reply = json(problem.code().status(), body);
+        return switch (reply.status) {
+            case 401 -> reply.with("WWW-Authenticate", "Bearer");
+            case 429, 503 -> reply.with("Retry-After", "1");
+            default -> reply;
+        };
+    }
+
+    static Map<String, Object> errorFields(Problem problem) {
+        Map<String, Object> error = fields("code", problem.code().code(), "message", problem.message());
+        error.putAll(problem.details());
+        return error;
+    }
+
+    /** A JSON object, from names and values in turn. It keeps their order, and nulls. */
+    static Map<String, Object> fields(@Nullable Object... namesAndValues) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        for (int index = 0; index < namesAndValues.length; index += 2) {
+            fields.put((String) namesAndValues[index], namesAndValues[index + 1]);
+        }
+        return fields;
+    }
+
+    Reply with(String header, String value) {
+        Map<String, String> more = new LinkedHashMap<>(headers);
+        more.put(header, value);
+        return new Reply(status, contentType, more, body, length);
+    }
+}

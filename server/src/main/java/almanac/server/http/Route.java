@@ -1,0 +1,49 @@
+package almanac.server.http;
+
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * One method on one path.
+ *
+ * @param path with variables in braces, as the OpenAPI file has it
+ * @param options the query options that it takes; any other is refused
+ * @param onBuilder whether the table's builder answers it
+ */
+record Route(
+        HttpMethod method,
+        String path,
+        Guard guard,
+        List<String> options,
+        boolean onBuilder,
+        Function<Exchange, CompletableFuture<Reply>> handler) {
+    static final String TENANT = "/v1/tenants/{tenant}";
+    static final String TABLE = TENANT + "/tables/{table}";
+    static final String[] PAGING = {"limit", "cursor"};
+
+    /** Who may call a route. {@code READ} and {@code WRITE} are rights to the tenant in the path. */
+    enum Guard {
+        NONE,
+        ANY_TOKEN,
+        READ,
+        WRITE,
+        READ_ALL,
+        ADMIN
+    }
+
+    static Route of(HttpMethod method, String path, Guard guard, Function<Exchange, CompletableFuture<Reply>> handler) {
+        return new Route(method, path, guard, List.of(), false, handler);
+    }
+
+    Route taking(String... more) {
+        List<String> all = Stream.concat(options.stream(), Stream.of(more)).toList();
+        return new Route(method, path, guard, all, onBuilder, handler);
+    }
+
+    Route atBuilder() {
+        return new Route(method, path, guard, options, true, handler);
+    }
+}

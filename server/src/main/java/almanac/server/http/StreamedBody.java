@@ -1,0 +1,153 @@
+package almanac.server.http;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.port.Body;
+import io.vertx.core.buffer.Buffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A request's body as the engine reads it: in large pieces, and not much faster than it asks. State is the loop's. */
+final class StreamedBody implements Body {
+    /** With its header, such an array fills whole regions of the heap. */
+    private static final int MAX_PIECE_BYTES = (4 << 20) - 64;
+
+    private static final int FIRST_PIECE_BYTES = 256 << 10;
+    private static final int PIECES_AHEAD = 2;
+
+    /** A reader that has waited this long gets what there is. */
+    private static final long GATHER_MILLIS = 250;
+
+    private static final byte[] NOTHING = {};
+
+    private final Exchange exchange;
+    private final Deque<byte[]> ready = new ArrayDeque<>();
+    private final long timer;
+    private long bytesToCome;
+    private int pieceBytes = FIRST_PIECE_BYTES;
+    private byte[] piece = NOTHING;
+    private int filled;
+    private boolean ended;
+    private @Nullable AlmanacException failure;
+    private @Nullable CompletableFuture<byte[]> reader;
+    private long waitedMillis;
+
+    /** Nothing is read, nor invited, until the engine first asks: by then the upload's base is recorded. */
+    StreamedBody(Exchange exchange) {
+        this.exchange = exchange;
+        bytesToCome = exchange.contentLength();
+        if (bytesToCome > Limits.UPLOAD_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("An upload has at most " + (Limits.UPLOAD_BYTES >> 30) + " GiB.");
+        }
+        timer = exchange.context.owner().setPeriodic(GATHER_MILLIS, _ -> tick());
+        exchange.onReply(() -> fail(cut()));
+        exchange.request
+                .pause()
+                .handler(this::add)
+                .exceptionHandler(_ -> fail(cut()))
+                .endHandler(_ -> end());
+    }
+
+    static AlmanacException cut() {
+        return ErrorCode.REQUEST_TIMEOUT.because("The body was cut short. Send the request again.");
+    }
+
+    static AlmanacException stalled(Exchange exchange) {
+        return ErrorCode.REQUEST_TIMEOUT.because("The body stalled for " + exchange.capacity.stallMillis() / 1000
+                + " seconds. Send the request again, without pauses.");
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        CompletableFuture<byte[]> next = new CompletableFuture<>();
+        exchange.context.runOnContext(_ -> {
+            reader = next;
+            waitedMillis = 0;
+            deliver();
+            if (failure == null && !ended && ready.size() < PIECES_AHEAD) {
+                exchange.inviteBody();
+                exchange.request.resume();
+            }
+        });
+        return next;
+    }
+
+    private void add(Buffer chunk) {
+        for (int from = 0; from < chunk.length() && failure == null; ) {
+            if (piece.length == 0) {
+                piece = new byte[(int) (bytesToCome > 0 ? Math.min(bytesToCome, pieceBytes) : pieceBytes)];
+            }
+            int length = Math.min(chunk.length() - from, piece.length - filled);
+            chunk.getBytes(from, from + length, piece, filled);
+            from += length;
+            filled += length;
+            bytesToCome -= length;
+            if (filled == piece.length) {
+                ready.add(piece);
+                piece = NOTHING;
+                filled = 0;
+                pieceBytes = Math.min(4 * pieceBytes, MAX_PIECE_BYTES);
+            }
+        }
+        deliver();
+        if (ready.size() >= PIECES_AHEAD) {
+            exchange.request.pause();
+        }
+    }
+
+    private void end() {
+        ended = true;
+        takeWhatThereIs();
+        piece = NOTHING;
+        deliver();
+    }
+
+    private void tick() {
+        if (reader == null) {
+            return;
+        }
+        if (waitedMillis >= exchange.capacity.stallMillis()) {
+            fail(stalled(exchange));
+        } else if (waitedMillis > 0) {
+            takeWhatThereIs();
+        }
+        waitedMillis += GATHER_MILLIS;
+        deliver();
+    }
+
+    private void takeWhatThereIs() {
+        if (filled > 0) {
+            ready.add(Arrays.copyOf(piece, filled));
+            filled = 0;
+        }
+    }
+
+    /** A body that has arrived whole stays readable, so that an upload doesn't depend on its client's waiting. */
+    private void fail(AlmanacException cause) {
+        exchange.context.owner().cancelTimer(timer);
+        if (failure == null && !ended) {
+            failure = cause;
+            ready.clear();
+            piece = NOTHING;
+            filled = 0;
+            deliver();
+        }
+    }
+
+    private void deliver() {
+        CompletableFuture<byte[]> waiting = reader;
+        if (waiting == null || (failure == null && ready.isEmpty() && !ended)) {
+            return;
+        }
+        reader = null;
+        if (failure != null) {
+            waiting.completeExceptionally(failure);
+        } else {
+            waiting.complete(ready.isEmpty() ? NOTHING : ready.remove());
+        }
+    }
+}

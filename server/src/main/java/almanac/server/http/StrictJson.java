@@ -1,0 +1,117 @@
+package almanac.server.http;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Problem;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Reads JSON into maps, lists, strings and nulls. A number or boolean becomes the text that it was written in. What two
+ * readers could understand differently is refused: a repeated field, half a surrogate pair, text after the end.
+ */
+final class StrictJson {
+    private static final int MAX_DEPTH = 8;
+    private static final int MAX_ITEMS = Math.max(Limits.KEYS_PER_LOOKUP, Limits.EDITS_PER_BATCH);
+
+    /** Empty arrays and objects take 3 bytes to send, and many times that to hold. */
+    private static final int MAX_CONTAINERS = 4 * MAX_ITEMS;
+
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNumberLength(Limits.JSON_BYTES)
+                    .maxStringLength(Limits.JSON_BYTES)
+                    .build())
+            // Names are users' text, so they stay out of a table that all requests share.
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .build();
+
+    private final JsonParser parser;
+    private int containers;
+
+    private StrictJson(JsonParser parser) {
+        this.parser = parser;
+    }
+
+    /** An empty body reads as null. */
+    static @Nullable Object parse(byte[] body) {
+        String text = StrictText.utf8(body, body.length, "The body");
+        String json = text.startsWith("\uFEFF") ? text.substring(1) : text;
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json)) {
+            Object value = parser.nextToken() == null ? null : new StrictJson(parser).value(0);
+            if (parser.nextToken() != null) {
+                throw ErrorCode.INVALID_REQUEST.because("The body goes on after its JSON value. Send just one.");
+            }
+            return value;
+        } catch (JacksonException e) {
+            String place = e.getLocation() == null ? "" : " (" + e.getLocation().offsetDescription() + ")";
+            throw ErrorCode.INVALID_REQUEST.because("The body is not valid JSON" + place + ". Correct it there.");
+        }
+    }
+
+    private @Nullable Object value(int depth) {
+        JsonToken token = parser.currentToken();
+        if (!token.isStructStart()) {
+            return token == JsonToken.VALUE_NULL ? null : whole(parser.getString());
+        }
+        if (depth == MAX_DEPTH) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "The JSON is nested more than " + MAX_DEPTH + " deep. Send a nested value as a string.");
+        }
+        if (++containers > MAX_CONTAINERS) {
+            throw tooMany(MAX_CONTAINERS + " arrays and objects");
+        }
+        return token == JsonToken.START_ARRAY ? array(depth + 1) : object(depth + 1);
+    }
+
+    private List<Object> array(int depth) {
+        List<Object> items = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            if (items.size() == MAX_ITEMS) {
+                throw tooMany(MAX_ITEMS + " keys, edits or other items in an array");
+            }
+            items.add(value(depth));
+        }
+        return items;
+    }
+
+    private Map<String, Object> object(int depth) {
+        Map<String, Object> fields = new HashMap<>();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            if (fields.containsKey(whole(name))) {
+                throw ErrorCode.INVALID_REQUEST.because(
+                        "The field " + Problem.quote(name) + " is given twice. Give it once.");
+            }
+            if (fields.size() == Limits.COLUMNS) {
+                throw tooMany(Limits.COLUMNS + " columns or other fields in an object");
+            }
+            parser.nextToken();
+            fields.put(name, value(depth));
+        }
+        return fields;
+    }
+
+    private static String whole(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at)) && Character.isBmpCodePoint(text.codePointAt(at++))) {
+                throw ErrorCode.INVALID_REQUEST.because(
+                        "A string holds half of a surrogate pair, which is not text. Send whole characters.");
+            }
+        }
+        return text;
+    }
+
+    private static AlmanacException tooMany(String limit) {
+        return ErrorCode.TOO_LARGE.because("A request has at most " + limit + ". Split it into several.");
+    }
+}

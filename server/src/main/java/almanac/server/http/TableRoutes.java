@@ -1,0 +1,125 @@
+package almanac.server.http;
+
+import static almanac.server.http.Reply.fields;
+
+import almanac.engine.Caller;
+import almanac.engine.Engine;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Placement;
+import almanac.format.FileSet;
+import almanac.format.Layer;
+import almanac.format.Table;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Making, describing, configuring, listing and dropping tables. */
+final class TableRoutes {
+    private final Engine engine;
+
+    TableRoutes(Engine engine) {
+        this.engine = engine;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.of(HttpMethod.PUT, Route.TABLE, Route.Guard.WRITE, this::create),
+                Route.of(HttpMethod.GET, Route.TABLE, Route.Guard.READ, this::describe),
+                Route.of(HttpMethod.PATCH, Route.TABLE, Route.Guard.WRITE, this::configure),
+                Route.of(HttpMethod.DELETE, Route.TABLE, Route.Guard.WRITE, this::drop),
+                Route.of(HttpMethod.GET, Route.TENANT + "/tables", Route.Guard.READ, this::list)
+                        .taking(Route.PAGING),
+                Route.of(HttpMethod.GET, Route.TABLE + "/inspect", Route.Guard.ADMIN, this::inspect)
+                        .atBuilder());
+    }
+
+    private CompletableFuture<Reply> create(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        return exchange.withFields(List.of("key", "columns"), body -> {
+            String key = body.requiredText("key");
+            List<String> columns = body.texts("columns");
+            return exchange.commit(() -> {
+                engine.tenants().require(table.tenant());
+                return engine.tables().create(table, caller, key, columns);
+            });
+        });
+    }
+
+    private CompletableFuture<Reply> describe(Exchange exchange) {
+        TableName table = exchange.table();
+        return exchange.run(() -> engine.tables().describe(table), found -> {
+            Map<String, Object> reply = shape(found.table());
+            reply.put("rows", found.rows());
+            reply.put("oldest_version", found.oldestVersion());
+            reply.put("copies", found.copies());
+            reply.put("settings", settings(found.settings()));
+            return Reply.json(reply);
+        });
+    }
+
+    private CompletableFuture<Reply> configure(Exchange exchange) {
+        TableName table = exchange.table();
+        return exchange.withFields(List.of("copies", "overwrite_edits"), body -> {
+            Long wanted = body.number("copies");
+            Integer copies = wanted == null ? null : Math.clamp(wanted, 0, Integer.MAX_VALUE);
+            Boolean overwriteEdits = body.flag("overwrite_edits");
+            return exchange.run(
+                    () -> engine.tables().configure(table, copies, overwriteEdits),
+                    placement -> Reply.json(settings(placement)));
+        });
+    }
+
+    private CompletableFuture<Reply> drop(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        return exchange.withoutFields(
+                () -> exchange.commit(() -> engine.tables().drop(table, caller)));
+    }
+
+    private CompletableFuture<Reply> list(Exchange exchange) {
+        String tenant = exchange.tenant();
+        String cursor = exchange.options().pageCursor();
+        int limit = exchange.options().pageLimit();
+        return exchange.run(
+                () -> {
+                    engine.tenants().require(tenant);
+                    return engine.tables().list(tenant, cursor, limit);
+                },
+                page -> Reply.page("tables", page, listed -> listed));
+    }
+
+    private CompletableFuture<Reply> inspect(Exchange exchange) {
+        TableName table = exchange.table();
+        return exchange.run(() -> engine.tables().inspect(table), found -> {
+            Map<String, Object> reply = shape(found.table());
+            reply.put(
+                    "layers",
+                    found.table().layers().stream().map(TableRoutes::layer).toList());
+            reply.put("copies", found.copies());
+            return Reply.json(reply);
+        });
+    }
+
+    private static Map<String, Object> shape(Table table) {
+        return fields(
+                "version",
+                table.version(),
+                "key",
+                table.schema().key(),
+                "columns",
+                table.schema().columns());
+    }
+
+    private static Map<String, Object> settings(Placement placement) {
+        return fields("copies", placement.copies(), "overwrite_edits", placement.overwriteEdits());
+    }
+
+    private static Map<String, Object> layer(Layer layer) {
+        FileSet files = layer.files();
+        String kind = layer.kind().name().toLowerCase(Locale.ROOT);
+        return fields("kind", kind, "files", files.files().size(), "rows", files.rows(), "bytes", files.bytes());
+    }
+}

@@ -1,0 +1,104 @@
+package almanac.server.http;
+
+import static almanac.server.http.Reply.fields;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
+import almanac.engine.Page;
+import almanac.engine.commit.Outcome;
+import almanac.engine.upload.Preview;
+import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadLog;
+import almanac.engine.upload.UploadResult;
+import almanac.engine.upload.UploadStatus;
+import almanac.format.Fate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON of uploads' results, states and reports. */
+final class UploadReplies {
+    private UploadReplies() {}
+
+    static Map<String, Object> result(UploadResult result) {
+        Map<String, Object> reply = fields("upload", Ids.text(result.upload()), "version", result.version());
+        reply.put("base", result.base());
+        reply.put("created", result.created());
+        reply.put("rows", result.rows());
+        reply.put("rebased_edits", result.edits().rebased());
+        reply.put("kept_edits", result.edits().kept());
+        reply.put("overwritten_edits", result.edits().overwritten());
+        Preview preview = result.preview();
+        if (preview != null) {
+            reply.put("dry_run", true);
+            reply.put("added", preview.added());
+            reply.put("changed", preview.changed());
+            reply.put("removed", preview.removed());
+            reply.put("samples", preview.samples());
+        }
+        return reply;
+    }
+
+    static Reply status(UploadStatus status) {
+        Map<String, Object> reply = state(status.upload(), status.state(), status.base());
+        reply.put("parts", status.parts());
+        reply.put(
+                "progress",
+                fields(
+                        "files_done",
+                        status.work().filesDone(),
+                        "files",
+                        status.work().files()));
+        Outcome.Ended end = status.end();
+        if (end != null && end.result() != null) {
+            reply.put("result", result(end.result()));
+        } else if (end != null && end.problem() != null) {
+            reply.put("error", Reply.errorFields(end.problem()));
+        }
+        return Reply.json(reply);
+    }
+
+    /** An abort that came too late must not read as a success. */
+    static Reply aborted(Outcome.Ended end) {
+        UploadResult result = end.result();
+        if (result != null && result.preview() == null) {
+            throw ErrorCode.UPLOAD_CLOSED
+                    .because("The upload was committed as version " + result.version() + ". Undo it instead.")
+                    .with("version", result.version());
+        }
+        return Reply.json(state(end.upload(), end.state(), end.base()));
+    }
+
+    /** A row is listed once for each count that it is in. */
+    static Reply edits(Page<UploadLog.ReportedRow> page) {
+        List<Map<String, Object>> edits = new ArrayList<>();
+        for (UploadLog.ReportedRow row : page.items()) {
+            if (row.fate().rebased()) {
+                edits.add(edit("rebased", row));
+            }
+            if (row.fate().kept()) {
+                edits.add(edit("kept", row));
+            }
+            if (row.fate().overwritten()) {
+                edits.add(edit("overwritten", row));
+            }
+        }
+        return Reply.page("edits", new Page<>(edits, page.next()), edit -> edit);
+    }
+
+    private static Map<String, Object> state(long upload, Upload.State state, long base) {
+        return fields("upload", Ids.text(upload), "state", state.name().toLowerCase(Locale.ROOT), "base", base);
+    }
+
+    private static Map<String, Object> edit(String kind, UploadLog.ReportedRow row) {
+        Fate fate = row.fate();
+        return fields(
+                "kind", kind, "key", row.key(), "before", named(row, fate.before()), "after", named(row, fate.after()));
+    }
+
+    private static @Nullable Map<String, String> named(UploadLog.ReportedRow row, @Nullable List<String> cells) {
+        return cells == null ? null : row.schema().named(row.key(), cells);
+    }
+}

@@ -1,0 +1,212 @@
+package almanac.server.http;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
+import almanac.engine.Limits;
+import almanac.engine.TableName;
+import almanac.engine.port.Body;
+import almanac.engine.port.RowSorter;
+import almanac.engine.upload.UploadOptions;
+import almanac.engine.upload.UploadResult;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Uploads, restores and undo. Only a builder runs these handlers. */
+final class UploadRoutes {
+    private static final String UPLOAD = Route.TABLE + "/uploads/{upload}";
+    private static final String[] OPTIONS = {
+        "key",
+        "base",
+        "on_conflict",
+        "overwrite_edits",
+        "dry_run",
+        "create",
+        "duplicates",
+        "allow_empty",
+        "allow_schema_change",
+        "delimiter",
+        "charset"
+    };
+
+    private final Engine engine;
+
+    UploadRoutes(Engine engine) {
+        this.engine = engine;
+    }
+
+    List<Route> routes() {
+        return Stream.of(
+                        Route.of(HttpMethod.POST, Route.TABLE + "/replace", Route.Guard.WRITE, this::replace)
+                                .taking(OPTIONS),
+                        Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
+                                .taking(OPTIONS),
+                        Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart),
+                        Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.WRITE, this::commit)
+                                .taking("wait"),
+                        Route.of(HttpMethod.GET, UPLOAD, Route.Guard.READ, this::status),
+                        Route.of(HttpMethod.DELETE, UPLOAD, Route.Guard.WRITE, this::abort),
+                        Route.of(HttpMethod.GET, UPLOAD + "/edits", Route.Guard.READ, this::edits)
+                                .taking(Route.PAGING),
+                        Route.of(HttpMethod.POST, UPLOAD + "/undo", Route.Guard.WRITE, this::undo),
+                        Route.of(HttpMethod.POST, Route.TABLE + "/restore", Route.Guard.WRITE, this::restore)
+                                .taking("base", "on_conflict"))
+                .map(Route::atBuilder)
+                .toList();
+    }
+
+    private CompletableFuture<Reply> replace(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        UploadOptions options = options(exchange.options());
+        boolean gzip = exchange.isGzip();
+        Body body = csv(exchange);
+        return result(exchange, () -> {
+            engine.tenants().require(table.tenant());
+            return builder().uploads().replace(table, caller, options, body, gzip);
+        });
+    }
+
+    private CompletableFuture<Reply> open(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        UploadOptions options = options(exchange.options());
+        return exchange.withoutFields(() -> exchange.run(
+                () -> {
+                    engine.tenants().require(table.tenant());
+                    return builder().parts().open(table, caller, options);
+                },
+                opened -> Reply.json(Reply.fields("upload", Ids.text(opened.upload()), "base", opened.base()))));
+    }
+
+    private CompletableFuture<Reply> putPart(Exchange exchange) {
+        TableName table = exchange.table();
+        long upload = id(exchange);
+        int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
+        boolean gzip = exchange.isGzip();
+        Body body = csv(exchange);
+        return exchange.run(
+                () -> builder().parts().putPart(table, upload, part, body, gzip),
+                rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
+    }
+
+    private CompletableFuture<Reply> commit(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        long upload = id(exchange);
+        boolean wait = exchange.options().flag("wait", true);
+        return exchange.withFields(List.of("parts"), body -> {
+            int parts = (int) body.requiredNumber("parts", 1, Limits.UPLOAD_PARTS);
+            Supplier<Long> accept = () -> {
+                builder().parts().commit(table, caller, upload, parts);
+                return upload;
+            };
+            return wait
+                    ? result(exchange, () -> builder().parts().awaitResult(table, accept.get()))
+                    : exchange.run(accept, _ -> Reply.json(202, Map.of("upload", Ids.text(upload))));
+        });
+    }
+
+    private CompletableFuture<Reply> status(Exchange exchange) {
+        TableName table = exchange.table();
+        long upload = id(exchange);
+        return exchange.run(() -> builder().log().status(table, upload), UploadReplies::status);
+    }
+
+    private CompletableFuture<Reply> abort(Exchange exchange) {
+        TableName table = exchange.table();
+        long upload = id(exchange);
+        return exchange.withoutFields(
+                () -> exchange.run(() -> builder().log().abort(table, upload), UploadReplies::aborted));
+    }
+
+    private CompletableFuture<Reply> edits(Exchange exchange) {
+        TableName table = exchange.table();
+        long upload = id(exchange);
+        String cursor = exchange.options().pageCursor();
+        int limit = exchange.options().pageLimit();
+        return exchange.run(() -> builder().log().report(table, upload, cursor, limit), UploadReplies::edits);
+    }
+
+    private CompletableFuture<Reply> undo(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        long upload = id(exchange);
+        return exchange.withoutFields(
+                () -> result(exchange, () -> builder().uploads().undo(table, caller, upload)));
+    }
+
+    private CompletableFuture<Reply> restore(Exchange exchange) {
+        TableName table = exchange.table();
+        Caller caller = exchange.caller();
+        return exchange.withFields(List.of("version", "base", "on_conflict"), body -> {
+            long version = body.requiredNumber("version", 0, Long.MAX_VALUE);
+            Long base = base(body);
+            Boolean refuse = refuse(body);
+            return result(exchange, () -> builder().uploads().restore(table, caller, version, base, refuse));
+        });
+    }
+
+    private Engine.Builder builder() {
+        return requireNonNull(engine.builder());
+    }
+
+    private static CompletableFuture<Reply> result(Exchange exchange, Supplier<UploadResult> upload) {
+        return exchange.run(upload, result -> Reply.json(UploadReplies.result(result)));
+    }
+
+    /** A form's boundary lines would otherwise be read as the file's header and rows. */
+    private static Body csv(Exchange exchange) {
+        String type = requireNonNullElse(exchange.request.getHeader(HttpHeaders.CONTENT_TYPE), "");
+        if (type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
+        }
+        return new StreamedBody(exchange);
+    }
+
+    private static long id(Exchange exchange) {
+        return Ids.parse(exchange.path("{upload}"));
+    }
+
+    private static UploadOptions options(Fields given) {
+        String duplicates = requireNonNullElse(given.oneOf("duplicates", "first", "last"), "refuse");
+        return new UploadOptions(
+                given.text("key"),
+                base(given),
+                refuse(given),
+                given.flag("overwrite_edits"),
+                given.flag("dry_run", false),
+                given.flag("create", true),
+                RowSorter.Duplicates.valueOf(duplicates.toUpperCase(Locale.ROOT)),
+                given.flag("allow_empty", false),
+                given.flag("allow_schema_change", false),
+                given.text("delimiter"),
+                given.text("charset"));
+    }
+
+    private static @Nullable Long base(Fields given) {
+        try {
+            return given.number("base");
+        } catch (AlmanacException e) {
+            throw ErrorCode.INVALID_BASE.because(e.problem().message());
+        }
+    }
+
+    private static @Nullable Boolean refuse(Fields given) {
+        String onConflict = given.oneOf("on_conflict", "rebase", "refuse");
+        return onConflict == null ? null : onConflict.equals("refuse");
+    }
+}
