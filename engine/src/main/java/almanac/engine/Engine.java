@@ -9,6 +9,7 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.RowSorter;
 import almanac.engine.serve.Copies;
 import almanac.engine.serve.Lookups;
+import almanac.engine.upkeep.Balancer;
 import almanac.engine.upkeep.Cleaner;
 import almanac.engine.upkeep.Compactor;
 import almanac.engine.upload.PartUploads;
@@ -72,6 +73,7 @@ public final class Engine {
             if (builder != null) {
                 builder.parts().start();
                 cleaner.start();
+                new Balancer(node, cleaner).start();
             }
             if (copies != null) {
                 copies.start();

@@ -34,6 +34,11 @@ public record Settings(
         return Math.clamp(historyMillis / 5, 1000, 30_000);
     }
 
+    /** A serving node that is down for this long has its copies made again elsewhere. */
+    public long lostNodeMillis() {
+        return 10 * cleaningMillis();
+    }
+
     /** The age at which a quiet table's files are copied out of their segment, so that it can expire. */
     public long relocationMillis() {
         return Math.min(historyMillis, Math.max(historyMillis / 4, 300_000));

@@ -98,7 +98,7 @@ public final class Tables {
                             Objects.requireNonNullElse(copies, was.copies()),
                             Objects.requireNonNullElse(overwriteEdits, was.overwriteEdits()),
                             was.holders())
-                    .on(node.members(), name);
+                    .on(node.members(), node.catalog(), name);
             if (!next.equals(was)) {
                 transaction.replace(record, next);
             }

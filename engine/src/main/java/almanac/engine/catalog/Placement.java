@@ -3,6 +3,8 @@ package almanac.engine.catalog;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Members;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,11 +14,13 @@ public record Placement(int copies, boolean overwriteEdits, List<String> holders
     public static final Family<Placement> FAMILY = Family.of("placement/", Placement.class);
     public static final Placement DEFAULT = new Placement(3, false, List.of());
 
-    /** With as many holders as it wants and can get. Those that it has stay. */
-    public Placement on(Members members, TableName table) {
+    /** With as many holders as it wants and can get. Those that it has stay, and draining nodes come last. */
+    public Placement on(Members members, Catalog catalog, TableName table) {
         Set<String> chosen = new LinkedHashSet<>(holders);
         chosen.retainAll(members.with(Role.SERVE));
-        chosen.addAll(members.ranked(Role.SERVE, table.toString()));
+        List<String> others = new ArrayList<>(members.ranked(Role.SERVE, table.toString()));
+        others.sort(Comparator.comparing(node -> catalog.get(Draining.FAMILY, node) != null));
+        chosen.addAll(others);
         return new Placement(
                 copies, overwriteEdits, chosen.stream().limit(copies).toList());
     }

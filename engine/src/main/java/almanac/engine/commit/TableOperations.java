@@ -231,7 +231,7 @@ final class TableOperations {
     private void place() {
         Versioned<Placement> placement = placement();
         if (placement.value() == null) {
-            draft.transaction().replace(placement, Placement.DEFAULT.on(node.members(), draft.name()));
+            draft.transaction().replace(placement, Placement.DEFAULT.on(node.members(), node.catalog(), draft.name()));
         } else {
             draft.transaction().require(placement.unchanged());
         }

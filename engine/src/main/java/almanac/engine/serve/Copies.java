@@ -60,6 +60,7 @@ public final class Copies {
         node.catalog().onChange(this::changed);
         node.calls().answer(Staging.Stage.class, this::stage);
         node.calls().answer(Census.Ask.class, new Census(node, this, openFiles)::answer);
+        node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
         Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);
         Tasks.repeat(node.scheduler(), "staged files", RETRY_MILLIS, this::tidy);
         Tasks.repeat(node.scheduler(), "scrub", 1000, this::scrub);

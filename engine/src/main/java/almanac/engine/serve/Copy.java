@@ -23,6 +23,9 @@ final class Copy {
     /** When the copy was last known to have all that was committed, or {@link #CURRENT} if it is level with the mirror. */
     volatile long currentAsOfMillis = Long.MIN_VALUE / 2;
 
+    /** Counted without a lock by any thread, and so only roughly. */
+    int keysLookedUp;
+
     long generation;
 
     @Nullable

@@ -67,6 +67,7 @@ public final class Lookups {
             throw ErrorCode.TOO_LARGE.because(
                     "These rows hold more than " + (MAX_ANSWER_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
         }
+        copy.keysLookedUp += keys.count();
         return new Answer(view.version(), stale, node.id(), view.schema(), rows);
     }
 

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Deletes what no retained snapshot, open upload or writer in flight can name. Age is never the proof:
@@ -59,12 +60,21 @@ public final class Cleaner {
 
     public void start() {
         Tasks.repeat(node.scheduler(), "clean", node.settings().cleaningMillis(), () -> {
-            if (node.members().ranked(Role.BUILD, "cleaner").getFirst().equals(node.id())) {
+            if (isOnDuty()) {
                 round();
             } else {
                 marks = new Marks(node);
             }
         });
+    }
+
+    /** One builder at a time does the upkeep, as far as the builders agree on who is alive. */
+    boolean isOnDuty() {
+        return node.members().ranked(Role.BUILD, "cleaner").getFirst().equals(node.id());
+    }
+
+    ToLongFunction<String> tableBytes() {
+        return marks::copyBytes;
     }
 
     private void round() {

@@ -10,14 +10,15 @@ import almanac.engine.task.Tasks;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.FileRef;
+import almanac.format.Run;
 import almanac.format.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
 final class Marks {
@@ -27,14 +28,15 @@ final class Marks {
      * @param owners of segments and runs
      * @param bases of data files, each with the revision at which it stopped being current
      * @param oldestClaim whose packs the table needs
+     * @param copyBytes what a copy of the table holds
      */
-    record Reach(FileRef snapshot, long[] owners, List<Base.Past> bases, long oldestClaim) {}
+    record Reach(FileRef snapshot, long[] owners, List<Base.Past> bases, long oldestClaim, long copyBytes) {}
 
     /** What all the tables and pins reach. */
     record Live(Set<Long> owners, Set<Long> bases) {}
 
     private final Node node;
-    private final Map<String, Reach> tables = new HashMap<>();
+    private final Map<String, Reach> tables = new ConcurrentHashMap<>();
 
     Marks(Node node) {
         this.node = node;
@@ -77,6 +79,12 @@ final class Marks {
         return live;
     }
 
+    /** The size of a table's copy at the last look, or 0. Any thread. */
+    long copyBytes(String table) {
+        Reach reach = tables.get(table);
+        return reach == null ? 0 : reach.copyBytes();
+    }
+
     /** The tables that still need the packs of claims before this one. */
     List<TableName> needing(long claimsBefore) {
         return tables.entrySet().stream()
@@ -106,6 +114,11 @@ final class Marks {
         List<Base.Past> bases = new ArrayList<>(base.past());
         bases.add(new Base.Past(base.version(), base.owner(), Long.MAX_VALUE));
         bases.removeIf(past -> past.owner() == 0);
-        return new Reach(stored, owners.stream().mapToLong(Long::longValue).toArray(), List.copyOf(bases), oldestClaim);
+        return new Reach(
+                stored,
+                owners.stream().mapToLong(Long::longValue).toArray(),
+                List.copyOf(bases),
+                oldestClaim,
+                base.files().bytes() + Run.bytes(snapshot.edits()));
     }
 }

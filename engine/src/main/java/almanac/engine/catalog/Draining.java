@@ -1,0 +1,6 @@
+package almanac.engine.catalog;
+
+/** Marks a node, by its id, as one to move copies away from. */
+public record Draining(long sinceMillis) {
+    public static final Family<Draining> FAMILY = Family.of("draining/", Draining.class);
+}

@@ -1,0 +1,94 @@
+package almanac.engine.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.catalog.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MovesTest {
+    private static final long MEGABYTE = 1 << 20;
+
+    private final Map<String, Moves.Held> tables = new TreeMap<>();
+    private long copiesMade;
+
+    @Test
+    void anEmptyNodeTakesItsShareAndNothingElseMoves() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int table = 0; table < 400; table++) {
+            add("t" + table, random.nextLong(1, 100) * MEGABYTE, 0, "a", "b", "c");
+        }
+        settle("a", "b", "c", "d");
+
+        long mean = (bytesOn("a") + bytesOn("b") + bytesOn("c") + bytesOn("d")) / 4;
+        assertThat(List.of("a", "b", "c", "d")).allMatch(node -> Math.abs(bytesOn(node) - mean) <= mean / 10);
+        assertThat(copiesMade).isEqualTo(holding("d").count());
+        assertThat(tables.values())
+                .allMatch(table -> table.placement().holders().size() == 3);
+    }
+
+    @Test
+    void aDrainedNodeKeepsItsCopyUntilAnotherIsMade() {
+        add("t", MEGABYTE, 0, "a", "b", "c");
+
+        assertThat(step("b", "c", "d")).containsEntry("t", List.of("a", "b", "c", "d"));
+        assertThat(step("b", "c", "d")).containsEntry("t", List.of("b", "c", "d"));
+        assertThat(step("b", "c", "d")).isEmpty();
+    }
+
+    @Test
+    void aHotTableGainsCopiesAndGivesThemUpOnlyWhenWellCooled() {
+        String[] nodes = {"a", "b", "c", "d", "e", "f"};
+        add("t", MEGABYTE, 5 * Moves.KEYS_PER_COPY_SECOND, "a", "b", "c");
+        settle(nodes);
+        assertThat(holders("t")).hasSize(5);
+
+        add("t", MEGABYTE, 3 * Moves.KEYS_PER_COPY_SECOND, holders("t").toArray(String[]::new));
+        settle(nodes);
+        assertThat(holders("t")).hasSize(5);
+
+        add("t", MEGABYTE, 0, holders("t").toArray(String[]::new));
+        settle(nodes);
+        assertThat(holders("t")).hasSize(3);
+    }
+
+    private void settle(String... usable) {
+        for (int round = 0; round < 20; round++) {
+            if (step(usable).isEmpty()) {
+                return;
+            }
+        }
+        throw new AssertionError("the placement keeps changing");
+    }
+
+    private Map<String, List<String>> step(String... usable) {
+        Map<String, List<String>> plan = new Moves(List.copyOf(tables.values()), List.of(usable), _ -> true).plan(1000);
+        plan.forEach((name, holders) -> {
+            Moves.Held was = tables.get(name);
+            copiesMade += Math.max(0, holders.size() - holders(name).size());
+            add(name, was.bytes(), was.keysPerSecond(), holders.toArray(String[]::new));
+        });
+        return plan;
+    }
+
+    private void add(String name, long bytes, long keysPerSecond, String... holders) {
+        tables.put(name, new Moves.Held(name, new Placement(3, false, List.of(holders)), bytes, keysPerSecond));
+    }
+
+    private List<String> holders(String table) {
+        return tables.get(table).placement().holders();
+    }
+
+    private Stream<Moves.Held> holding(String node) {
+        return tables.values().stream()
+                .filter(table -> table.placement().holders().contains(node));
+    }
+
+    private long bytesOn(String node) {
+        return holding(node).mapToLong(Moves.Held::bytes).sum();
+    }
+}
