@@ -1,6 +1,6 @@
 package almanac.engine.cluster;
 
-/** A message that another node answers with an {@code R}. Implementations are records with distinct simple names. */
+/** A message that another node answers with an {@code R}. Implementations are records. */
 public interface Call<R> {
     Class<R> replyType();
 }

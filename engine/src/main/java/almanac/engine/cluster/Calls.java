@@ -38,12 +38,12 @@ public final class Calls {
 
     /** Each call is answered in a task of its own. */
     public <C extends Call<R>, R> void answer(Class<C> type, Function<C, R> answer) {
-        handlers.put(type.getSimpleName(), new Handler<>(type, answer));
+        handlers.put(type.getName(), new Handler<>(type, answer));
     }
 
     /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. */
     public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
-        String name = call.getClass().getSimpleName();
+        String name = call.getClass().getName();
         if (node.equals(self)) {
             return scheduler.spawn(() -> call.replyType().cast(handler(name).handle(call)));
         }
@@ -67,7 +67,7 @@ public final class Calls {
             } catch (AlmanacException e) {
                 return reply(false, e.problem());
             } catch (RuntimeException e) {
-                LOG.warn("{} failed", handler.type().getSimpleName(), e);
+                LOG.warn("{} failed", handler.type().getName(), e);
                 return reply(
                         false, new Problem(ErrorCode.INTERNAL, "Node " + self + " failed; see its log.", Map.of()));
             }
