@@ -56,6 +56,9 @@ abstract class Benchmark implements Callable<Integer> {
                 testbed.printLogs(spec.commandLine().getErr());
             }
             return exitCode;
+        } catch (ClusterException e) {
+            report.line("FAILED", "%s%nAll its nodes have been stopped.", String.valueOf(e.getMessage()));
+            return INCOMPLETE;
         }
     }
 

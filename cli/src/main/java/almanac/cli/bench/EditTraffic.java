@@ -63,7 +63,7 @@ final class EditTraffic {
                 }
             }
         }
-        run.model.findings.error("edit backlog_full");
+        run.model.findings.error("edit not sent, behind too many unacknowledged");
         return false;
     }
 
