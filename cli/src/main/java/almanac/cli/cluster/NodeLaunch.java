@@ -57,7 +57,11 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         options.add("-XX:ErrorFile=" + cluster.folderOf(node).toAbsolutePath().resolve("crash-%p.log"));
         // The JVM refuses two collectors, so the operator's choice has to displace ours.
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(collector(node, cores <= 4 && neighbours > cores));
+            options.addAll(collector(node, heapMegabytes, cores <= 4 && neighbours > cores));
+        }
+        // It also refuses a soft limit above the hard one.
+        if (added.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+            options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize"));
         }
         options.addAll(added);
         return options;
@@ -70,14 +74,16 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                 : Math.clamp(memoryMegabytes / Math.max(4, 2 * neighbours), 256, 8 << 10);
     }
 
-    private static List<String> collector(NodeConfig node, boolean crowded) {
+    private static List<String> collector(NodeConfig node, long heapMegabytes, boolean crowded) {
         if (crowded) {
             // With more nodes than cores, a concurrent collector's threads would only take turns with the work.
             return List.of("-XX:+UseSerialGC", "-Xms48m");
         }
-        return onlyBuilds(node)
-                ? List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages")
-                : List.of("-XX:+UseZGC");
+        if (onlyBuilds(node)) {
+            return List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages");
+        }
+        // Left alone, ZGC takes a 64th of the machine's memory at once, and in time all that it may.
+        return List.of("-XX:+UseZGC", "-Xms128m", "-XX:SoftMaxHeapSize=" + Math.max(256, heapMegabytes / 3) + "m");
     }
 
     private List<String> addedOptions(NodeConfig node) {
