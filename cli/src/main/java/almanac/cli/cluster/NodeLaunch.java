@@ -59,10 +59,6 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(collector(node, heapMegabytes, cores <= 4 && neighbours > cores));
         }
-        // It also refuses a soft limit above the hard one.
-        if (added.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
-            options.removeIf(option -> option.startsWith("-XX:SoftMaxHeapSize"));
-        }
         options.addAll(added);
         return options;
     }
@@ -80,10 +76,15 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
             return List.of("-XX:+UseSerialGC", "-Xms48m");
         }
         if (onlyBuilds(node)) {
-            return List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages");
+            // Large regions and a small young generation: most of a builder's heap is spills, which live until sorted.
+            return List.of(
+                    "-XX:+UseG1GC",
+                    "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 200), 4, 128) + "m",
+                    "-XX:MaxNewSize=" + Math.min(heapMegabytes / 4, 2048) + "m",
+                    "-XX:G1PeriodicGCInterval=60000");
         }
-        // Left alone, ZGC takes a 64th of the machine's memory at once, and in time all that it may.
-        return List.of("-XX:+UseZGC", "-Xms128m", "-XX:SoftMaxHeapSize=" + Math.max(256, heapMegabytes / 3) + "m");
+        // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache.
+        return List.of("-XX:+UseZGC", "-Xms128m", "-XX:ZCollectionIntervalMinor=3", "-XX:ZCollectionIntervalMajor=60");
     }
 
     private List<String> addedOptions(NodeConfig node) {

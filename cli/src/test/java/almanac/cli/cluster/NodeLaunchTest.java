@@ -16,7 +16,7 @@ class NodeLaunchTest {
     @Test
     void buildersAreTunedForThroughputAndTheRestForLatency() {
         NodeLaunch large = new NodeLaunch(32, 256 << 10, Map.of());
-        assertThat(command(large, "build-1")).contains("nice", "-XX:+UseParallelGC", "-Xmx32768m");
+        assertThat(command(large, "build-1")).contains("nice", "-XX:+UseG1GC", "-Xmx32768m");
         assertThat(command(large, "serve-1")).contains("-XX:+UseZGC").doesNotContain("nice");
     }
 
@@ -40,7 +40,7 @@ class NodeLaunchTest {
                 Map.of("ALMANAC_JAVA_OPTIONS", " -Xmx1g", "ALMANAC_BUILD_JAVA_OPTIONS", "-Xmx2g -XX:+UseG1GC"));
         assertThat(command(launch, "build-1"))
                 .containsSubsequence("-Xmx16384m", "-Xmx1g", "-Xmx2g")
-                .doesNotContain("-XX:+UseParallelGC");
+                .doesNotContain("-XX:G1PeriodicGCInterval=60000");
         assertThat(command(launch, "serve-1")).contains("-Xmx1g").doesNotContain("-Xmx2g");
     }
 
