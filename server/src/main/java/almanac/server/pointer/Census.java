@@ -46,6 +46,19 @@ record Census(Report self, List<Report> others) {
         return self.voters().size() - lost < majority();
     }
 
+    /** Whether a cold start among these members is known to lack some of the logs that a swap may have been in. */
+    boolean mayLoseSwaps() {
+        return !absent().isEmpty()
+                || all().filter(member -> member.position().isAfter(Position.NONE))
+                                .count()
+                        < majority();
+    }
+
+    boolean nobodyHasData() {
+        return all().allMatch(member ->
+                member.phase() == Phase.WAITING && member.position().equals(Position.NONE));
+    }
+
     /** Whether a majority would stay ready without this member. */
     boolean othersHoldQuorum() {
         return others.stream().filter(Report::ready).count() >= majority();

@@ -22,7 +22,7 @@ final class Feed implements AutoCloseable {
     private static final int MAX_READERS = 4096;
     private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     /** The pause after a round, for each reader in it: more readers get larger answers, and not more of them. */
-    private static final long PAUSE_NANOS_PER_ANSWER = 50_000;
+    private static final long PAUSE_NANOS_PER_ANSWER = 125_000;
 
     private record Reader(PointerMap map, long after, long deadlineNanos, CompletableFuture<byte[]> answer) {}
 

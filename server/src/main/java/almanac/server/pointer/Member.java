@@ -34,8 +34,8 @@ final class Member implements AutoCloseable {
     private static final long FAILURE_PAUSE_MILLIS = 500;
     /** Even a forced member gives the others this long to answer. */
     private static final long FORCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** A forced start skips this many eras and revisions, so as to reuse none that an absent member has seen. */
-    private static final long FORCED_GAP = 1L << 32;
+    /** A cold start that may lose swaps skips this many eras and revisions, so as to reuse none. */
+    private static final long LOSS_GAP = 1L << 32;
 
     /** All that a report is made of, replaced as a whole. */
     private record State(
@@ -189,8 +189,10 @@ final class Member implements AutoCloseable {
         state = new State(Phase.WAITING, state.ticket(), logEnd, forced, null, List.of());
         if (!census.absent().isEmpty()) {
             note("waiting for a leader, or for " + census.absent() + " to start with the same pointer nodes listed");
-        } else if (!logEnd.isAfter(Position.NONE)) {
-            note("waiting for a member that has data; if none has, restore a backup");
+        } else if (census.nobodyHasData()) {
+            note("no member has data; format a new cluster, or restore a backup");
+        } else {
+            note("waiting for a leader or a cold start");
         }
     }
 
@@ -202,11 +204,11 @@ final class Member implements AutoCloseable {
         Image own = disk.load()
                 .filter(image -> image.position().equals(promised))
                 .orElseThrow(() -> new IOException("the folder changed while the member waited"));
-        long gap = census.absent().isEmpty() ? 0 : FORCED_GAP;
+        long gap = census.mayLoseSwaps() ? LOSS_GAP : 0;
         Position first = Position.firstOf(promised.era() + 1 + gap, random.nextLong());
         Changes map = new Changes(own.map().revision() + gap, true, own.map().changes());
         begin(new Image(first, map), first.term(), census.tickets());
-        note("cold start at revision " + map.revision() + (gap == 0 ? "" : ", forced without " + census.absent()));
+        note("cold start at revision " + map.revision() + (gap == 0 ? "" : ", without the logs of some members"));
     }
 
     private void tend(RaftRun run, Census previous) throws IOException {

@@ -6,10 +6,13 @@ import almanac.engine.AlmanacException;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Context;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP side of a pointer node. */
 final class PointerEndpoint implements AutoCloseable {
+    /** Enough that a swap waits for only a part of a round of the feed. */
+    private static final int EVENT_LOOPS = 4;
+
     private static final int PIECE_BYTES = 128 << 10;
     private static final long SHARE_IMAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int IDLE_CONNECTION_SECONDS = 120;
@@ -33,7 +39,7 @@ final class PointerEndpoint implements AutoCloseable {
     private final PeerNetwork network;
     private final Member member;
     private final Feed feed;
-    private final Vertx vertx = PeerNetwork.eventLoops(1);
+    private final Vertx vertx = PeerNetwork.eventLoops(EVENT_LOOPS);
     private final ExecutorService imageThread = new ThreadPoolExecutor(
             1,
             1,
@@ -50,12 +56,14 @@ final class PointerEndpoint implements AutoCloseable {
     }
 
     void listen(NodeConfig node) {
-        vertx.createHttpServer(network.serverOptions(node.host(), requireNonNull(node.pointerPort()))
-                        .setIdleTimeout(IDLE_CONNECTION_SECONDS))
+        HttpServerOptions options = network.serverOptions(node.host(), requireNonNull(node.pointerPort()))
+                .setIdleTimeout(IDLE_CONNECTION_SECONDS);
+        Supplier<Deployable> server = () -> _ -> vertx.createHttpServer(options)
                 // Callers come and go; a broken connection is theirs to report.
                 .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
                 .requestHandler(this::admit)
-                .listen()
+                .listen();
+        vertx.deployVerticle(server, new DeploymentOptions().setInstances(EVENT_LOOPS))
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();

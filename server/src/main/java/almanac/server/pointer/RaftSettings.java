@@ -43,6 +43,8 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(10_000));
 
         Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
+        // A follower appends on the thread that received the entries, which saves two hand-overs.
+        Log.setAppendEntriesComposeEnabled(properties, false);
         // Commit marks serve only a log that Ratis reopens, and each costs a further round of syncs.
         Log.setLogMetadataEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(APPEND_BYTES));

@@ -1,11 +1,15 @@
 package almanac.server.pointer;
 
+import static almanac.server.pointer.PointerGroup.await;
+import static almanac.server.pointer.PointerGroup.swap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.port.PointerStore.Swap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,28 @@ class MemberDiskTest {
             bytes[bytes.length / 2] ^= 1;
             Files.write(snapshot, bytes);
             assertThat(revision(disk)).isEmpty();
+        }
+    }
+
+    @Test
+    void logIsPurgedAndTheMapSurvivesARestart() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of("pointer_snapshot_bytes", "40000"))) {
+            Path snapshot = group.files(0, "snapshot").getFirst();
+            for (int write = 0; write < 8; write++) {
+                Swap large = swap("key", write * 2L, "x".repeat(50_000));
+                group.store
+                        .swap(List.of(large, swap("key", write * 2L + 1, "write " + write)))
+                        .join();
+                long revision = write * 2L + 2;
+                await(
+                        "a snapshot is taken",
+                        () -> Image.read(Files.readAllBytes(snapshot)).map().revision() == revision);
+            }
+            await("the log is short", () -> group.files(0, "log_").size() <= 2);
+            group.stopAll();
+            group.startAll();
+            assertThat(group.read().get("key")).isEqualTo("write 7");
+            assertThat(group.files(0, "run-")).hasSize(1);
         }
     }
 

@@ -13,6 +13,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -41,6 +42,7 @@ final class PointerGroup implements AutoCloseable {
     final ClusterConfig cluster;
     final PeerNetwork network;
     final RemotePointerStore store;
+    private final List<DatagramSocket> reservations = new ArrayList<>();
     private final Map<Integer, PointerService> running = new ConcurrentHashMap<>();
 
     PointerGroup(Path folder, int members, Map<String, String> settings) throws IOException {
@@ -199,11 +201,14 @@ final class PointerGroup implements AutoCloseable {
         }
     }
 
-    private static int freePort() throws IOException {
+    /** A stopped member's port looks free, so the UDP port of that number is held to keep other test runs off it. */
+    private int freePort() throws IOException {
         for (int attempt = 0; ; attempt++) {
             int port = FIRST_PORT + NEXT_PORT.getAndIncrement() % PORTS;
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+            try {
+                reservations.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+                new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+                return port;
             } catch (IOException e) {
                 if (attempt == PORTS) {
                     throw e;
@@ -216,5 +221,6 @@ final class PointerGroup implements AutoCloseable {
     public void close() {
         store.close();
         stopAll();
+        reservations.forEach(DatagramSocket::close);
     }
 }

@@ -9,6 +9,8 @@ import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,7 +92,11 @@ class PointerRecoveryTest {
         try (PointerGroup group = new PointerGroup(folder, 1, Map.of())) {
             Changes backup = new Changes(90, true, List.of(new Change("key", 70, "saved".getBytes(UTF_8))));
             PointerService.format(group.cluster, group.node(0), backup);
-            group.startAll();
+            try (ServerSocket _ = new ServerSocket(group.node(0).raftPort(), 1, InetAddress.getLoopbackAddress())) {
+                group.start(0);
+                awaitNote(group, "trying again");
+            }
+            group.awaitReady();
             assertThat(group.read()).isEqualTo(Map.of("key", "saved"));
             assertThat(group.store
                             .swap(List.of(PointerGroup.swap("key", 70, "new")))
@@ -106,10 +112,14 @@ class PointerRecoveryTest {
             group.stopAll();
             group.wipe(0);
             group.start(0);
-            await(
-                    "it asks for a backup",
-                    () -> group.service(0).status().get("note").toString().contains("backup"));
+            awaitNote(group, "restore a backup");
             assertThat(group.service(0).isReady()).isFalse();
         }
+    }
+
+    private static void awaitNote(PointerGroup group, String text) {
+        await(
+                "the status says " + text,
+                () -> group.service(0).status().get("note").toString().contains(text));
     }
 }

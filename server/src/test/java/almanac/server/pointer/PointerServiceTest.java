@@ -1,6 +1,5 @@
 package almanac.server.pointer;
 
-import static almanac.server.pointer.PointerGroup.await;
 import static almanac.server.pointer.PointerGroup.swap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +10,6 @@ import almanac.engine.port.PointerStore.SwapResult.Applied;
 import almanac.engine.port.PointerStore.SwapResult.Conflict;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -28,27 +26,27 @@ import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class PointerServiceTest {
-    private PointerGroup group;
+    private static PointerGroup group;
 
-    @BeforeEach
-    void start(@TempDir Path folder) throws IOException {
-        group = PointerGroup.started(
-                folder, 1, Map.of("pointer_snapshot_bytes", "40000", "pointer_feed_bytes", "20000"));
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        group = PointerGroup.started(folder, 1, Map.of("pointer_feed_bytes", "20000"));
     }
 
-    @AfterEach
-    void stop() {
+    @AfterAll
+    static void stop() {
         group.close();
     }
 
     @Test
     void concurrentCallsEachGetTheirOwnResults() {
+        long before = group.store.barrier().join();
         List<CompletableFuture<List<SwapResult>>> calls = IntStream.range(0, 500)
                 .mapToObj(call -> group.store.swap(List.of(swap("k" + call, 0, "first"), swap("k" + call, 0, "late"))))
                 .toList();
@@ -56,54 +54,36 @@ class PointerServiceTest {
         calls.forEach(CompletableFuture::join);
         mirror.catchUp(group.store.barrier().join());
 
-        assertThat(mirror.revision).isEqualTo(500);
+        assertThat(mirror.revision).isEqualTo(before + 500);
         for (int call = 0; call < calls.size(); call++) {
             long generation = mirror.entries.get("k" + call).generation();
             assertThat(calls.get(call).join()).containsExactly(new Applied(generation), new Conflict(generation));
         }
         assertThat(group.store.changesAfter(0).join().complete()).isTrue();
-        assertThat(group.store.changesAfter(499).join().changes()).hasSize(1);
-        assertThat(group.store.changesAfter(777).join().revision()).isEqualTo(777);
+        assertThat(group.store.changesAfter(before + 499).join().changes()).hasSize(1);
+        assertThat(group.store.changesAfter(before + 777).join().revision()).isEqualTo(before + 777);
     }
 
     @Test
     void callLargerThanALogEntryAppliesInOrder() {
+        long before = group.store.barrier().join();
         String value = "x".repeat(256 << 10);
         List<Swap> swaps = IntStream.range(0, 70)
-                .mapToObj(last -> swap("key", last, value))
+                .mapToObj(last -> swap("large", last == 0 ? 0 : before + last, value))
                 .toList();
-        assertThat(group.store.swap(swaps).join()).hasSize(70).endsWith(new Applied(70));
-    }
-
-    @Test
-    void logIsPurgedAndTheMapSurvivesARestart() throws IOException {
-        Path snapshot = group.files(0, "snapshot").getFirst();
-        for (int write = 0; write < 8; write++) {
-            Swap large = swap("key", write * 2L, "x".repeat(50_000));
-            group.store
-                    .swap(List.of(large, swap("key", write * 2L + 1, "write " + write)))
-                    .join();
-            long revision = write * 2L + 2;
-            await(
-                    "a snapshot is taken",
-                    () -> Image.read(Files.readAllBytes(snapshot)).map().revision() == revision);
-        }
-        await("the log is short", () -> group.files(0, "log_").size() <= 2);
-        group.stopAll();
-        group.startAll();
-        assertThat(group.read().get("key")).isEqualTo("write 7");
-        assertThat(group.files(0, "run-")).hasSize(1);
+        assertThat(group.store.swap(swaps).join()).hasSize(70).endsWith(new Applied(before + 70));
     }
 
     @Test
     void resentEntryAppliesOnceAndMalformedEntryIsRefused() {
+        long before = group.store.barrier().join();
         String uri = Wire.ENTRY + "?client=" + new UUID(1, 2) + "&call=";
         byte[] entry = Wire.entry(List.of(Wire.swaps(List.of(swap("key", 0, "value")))));
         try (MemberCalls calls = new MemberCalls(group.network)) {
             assertThatThrownBy(() -> post(calls, uri + 1, new byte[] {1, 9, 9})).hasMessageContaining("400");
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(Wire.readOutcome(post(calls, uri + 2, entry)).results())
-                        .containsExactly(new Applied(1));
+                        .containsExactly(new Applied(before + 1));
             }
         }
     }
