@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Drives real store nodes, a process each, with the product's traffic, and checks every byte of the gets. Compile it
  * against the server. Usage: StoreLoad DIR NODES FIRST_PORT STEP... A step is name=value (a setting, before the rest),
- * packs:GETS_A_PUT, cold, bulk:FILES (24 MiB each, beside packs), or stop, kill or wipe (the last node, under packs).
+ * packs:GETS_A_PUT, cold, bulk:FILES (24 MiB each, beside packs), or stop[:FILES], resume, kill or wipe (the last node, under packs).
  */
 public class StoreLoad {
     static final PeerNetwork NETWORK = new PeerNetwork("secret");
@@ -64,7 +64,8 @@ public class StoreLoad {
             case "packs" -> packs(number, () -> pause(8));
             case "cold" -> cold();
             case "bulk" -> packs(8, () -> bulk(number));
-            case "stop" -> packs(8, () -> pause(1) + signal("-STOP", last) + pause(6) + bulk(8) + signal("-CONT", last) + pause(1));
+            case "stop" -> packs(8, () -> pause(1) + signal("-STOP", last) + pause(6) + (step.contains(":") ? bulk(number) : ""));
+            case "resume" -> packs(8, () -> signal("-CONT", last) + pause(5));
             case "kill" -> packs(8, () -> pause(1) + signal("-KILL", last) + pause(3) + restart());
             case "wipe" -> packs(8, () -> {
                 signal("-KILL", last);
@@ -88,8 +89,7 @@ public class StoreLoad {
             LockSupport.parkNanos(due - System.nanoTime());
             String name = "pack/" + NAMES.getAndIncrement();
             open.incrementAndGet();
-            store.put(name, PACK, PROMPT).thenCompose(saved -> {
-                long now = System.nanoTime();
+            store.put(name, PACK, PROMPT).thenApply(saved -> System.nanoTime()).thenComposeAsync(now -> {
                 puts.add(now - due);
                 CompletableFuture<?>[] all = new CompletableFuture<?>[gets];
                 Arrays.setAll(all, i -> checkedGet(name, i * 80).thenRun(() -> reads.add(System.nanoTime() - now)));

@@ -16,6 +16,7 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.impl.ConnectionBase;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class Line {
     private static final int CONNECTIONS_PER_NODE = 32;
     private static final int MAX_WAITING_PER_NODE = 16_384;
+    private static final int PROMPT_QUEUE_MILLIS = 2000;
     private static final int CHECK_MILLIS = 50;
 
     /** The status of a GET, with the body still to be read and closed. */
@@ -152,11 +154,17 @@ final class Line {
             sender.set((request, ended) -> request.reset());
         });
         int port = requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort());
+        RequestOptions options = network.request(method, node.host(), port, path);
+        if (lane == Lane.PROMPT) {
+            // Calls that queue for a frozen node leave the queue before its connections are given up. Otherwise each
+            // would then open a connection, all at once, on the loop that the other nodes' calls need.
+            options.setConnectTimeout(PROMPT_QUEUE_MILLIS);
+        }
         try {
             if (closed) {
                 throw new RejectedExecutionException();
             }
-            execute(() -> client.request(network.request(method, node.host(), port, path))
+            execute(() -> client.request(options)
                     .onFailure(failure -> call.fail(failure.toString()))
                     .onSuccess(request -> {
                         call.request = request.exceptionHandler(failure -> call.fail(failure.toString()));

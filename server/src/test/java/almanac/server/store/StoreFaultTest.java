@@ -73,6 +73,19 @@ class StoreFaultTest {
     }
 
     @Test
+    void theThirdCopyArrivesWithoutRepair() {
+        start(3, Map.of("store_repair_millis", "60000"));
+        // A client that has just heard from all three holds none of them back.
+        await("a put reaches all three nodes", () -> {
+            String name = "bulk/" + saved.size();
+            boolean earlier =
+                    saved.keySet().stream().anyMatch(each -> hasAt(0, each) && hasAt(1, each) && hasAt(2, each));
+            put(name, LARGE, BULK);
+            return earlier;
+        });
+    }
+
+    @Test
     void aFrozenNodeFailsNoCall() throws IOException {
         start(3, Map.of());
         putSome("before");

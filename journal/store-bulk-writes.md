@@ -1,0 +1,46 @@
+# Bulk writes are synced in slices
+
+**Problem.** An upload writes 9 GB in about 10 s to the disk on which every edit syncs a pack and a Raft entry.
+
+All figures are from a 32-core VM with a virtual disk that other work was loading, so they are rough.
+
+## Options, measured
+
+`experiments/store/BulkWrites.java`: 3 GiB from 16 threads, beside a 4 KB append and sync every 2 ms. Ranges are over two to
+four runs.
+
+| Way (slice × slices in flight) | MB/s | Small sync p99, ms | CPU, s |
+|---|---|---|---|
+| One sync a file | 1,110-1,422 | 183-310 | 19-26 |
+| Sync slices, 4 MiB × 4 | 1,531-2,081 | 20-27 | 2.5-12 |
+| 4 MiB × 2 | 1,681-1,735 | 12-13 | 2.6-2.8 |
+| 2 MiB × 2 | 1,136-1,478 | 7-12 | 2.7-8.4 |
+| 1 MiB × 4 | 1,202-1,746 | 7-11 | 2.5-3.3 |
+| 1 MiB × 2 | 1,085-1,245 | 4-5 | 3.1-3.6 |
+| `O_DIRECT`, 1 MiB × 4 | 1,406-1,611 | 35-38 | 1.4-1.5 |
+| `O_DIRECT`, 1 MiB × 1 | 834-1,211 | 4-6 | 1.7-2.0 |
+| `sync_file_range`, 1 MiB × 2 | 1,386-1,430 | 4-8 | 2.4-2.8 |
+
+The guess was that pacing would cost throughput. It cost none against one sync a file, and saved most of the CPU. A small
+sync's wait follows the bytes in flight, whichever call sends them.
+
+`O_DIRECT` saves CPU, but was no better for latency at the same speed, and three copies read each file at once, which it
+would send back to the disk (reasoned). `sync_file_range` was a little ahead, too little for a native call that only Linux has.
+
+Through the whole store (`StoreLoad bulk:200`: one node, 5 GB put and 15 GB streamed, beside 1,500 packs a second), two runs:
+
+| Slices | MB/s put | Pack put p99, ms | CPU of the node, and of the four clients, s |
+|---|---|---|---|
+| 1 MiB × 4 | 1,155 and 1,061 | 15 and 13 | 18-19, 14-16 |
+| **2 MiB × 4** | 1,487 and 1,421 | 14 and 27 | 17-18, 15-16 |
+| 4 MiB × 4 | 1,613 and 1,396 | 23 and 29 | 14-15, 12-14 |
+
+2 MiB × 4 is the default: an edit makes several syncs in a row, and has 100 ms during an upload. At a load average of 36 it gave
+860 to 1,260 MB/s. Three nodes on the one disk gave 423 MB/s, with a pack p99 of 42 ms.
+
+## Copies and garbage
+
+Vert.x copies each received chunk to the heap (read in its source), which would be 36 GB of garbage for the main job.
+`IncomingBody` takes Netty's pooled buffers instead, at the price of using Vert.x's internal API. The clients made about
+0.5 GB of garbage for 20 GB moved, most of it from the packs beside them. Streams go out by sendfile, so the receiver verifies
+them and tells the sender of a corrupt one.
