@@ -24,6 +24,9 @@ tombstones would need their own collection, and the cleaner can delete an object
 - Each retry fetched a longer page with new puts in flight, so a node might not become ready during an upload.
 - Nodes that restarted together with full disks could not reconcile, so nothing could be listed, so nothing was freed.
 
+The test for that last case then failed once, on two loaded cores. Two races could cause it, and both were closed: a write that
+ended during a measurement of free space was not counted, and two followers could copy the same object.
+
 ## Measured
 
 `experiments/store/StoreLoad.java`, three processes on a loaded VM, under 1,500 puts and 12,000 checked gets a second. No call

@@ -7,6 +7,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * Who may use what is left of the disk. With under two reserves free, new uploads are turned away; under one, bulk
@@ -18,8 +19,10 @@ final class DiskSpace {
     private final FileStore disk;
     private final long capacityBytes;
     private final long reserveBytes;
-    private final AtomicLong freeBytes = new AtomicLong();
-    private final AtomicLong unwrittenBytes = new AtomicLong();
+    // Running totals since the start. What is free is what can be claimed, less what has been.
+    private final AtomicLong claimedBytes = new AtomicLong();
+    private final AtomicLong settledBytes = new AtomicLong();
+    private volatile long claimableBytes;
 
     DiskSpace(Path folder, long capacityBytes) throws IOException {
         this.disk = Files.getFileStore(folder);
@@ -31,28 +34,29 @@ final class DiskSpace {
         return ErrorCode.STORAGE_FULL.because("a store node's disk is full; drop tables or add space");
     }
 
-    void measure(long usedBytes) throws IOException {
-        freeBytes.set(Math.min(disk.getUsableSpace(), capacityBytes - usedBytes) - unwrittenBytes.get());
+    /** A write that settles during the measurement may be missed by it, so it stays counted as claimed. */
+    synchronized void measure(LongSupplier usedBytes) throws IOException {
+        long settledBefore = settledBytes.get();
+        claimableBytes = settledBefore + Math.min(disk.getUsableSpace(), capacityBytes - usedBytes.getAsLong());
     }
 
     /** Never blocks. Each claim is followed by {@link #settle}, however the write ends. */
     void claim(long bytes, Purpose purpose) {
-        long floor = reserveBytes * purpose.sixteenthsLeft / 16;
-        if (freeBytes.getAndUpdate(free -> free - bytes < floor ? free : free - bytes) - bytes < floor) {
+        long limit = claimableBytes - reserveBytes * purpose.sixteenthsLeft / 16 - bytes;
+        if (claimedBytes.getAndUpdate(claimed -> claimed > limit ? claimed : claimed + bytes) > limit) {
             throw full();
         }
-        unwrittenBytes.addAndGet(bytes);
     }
 
     void settle(long bytes) {
-        unwrittenBytes.addAndGet(-bytes);
+        settledBytes.addAndGet(bytes);
     }
 
     boolean hasRoomForUploads() {
-        return freeBytes.get() >= 2 * reserveBytes;
+        return freeBytes() >= 2 * reserveBytes;
     }
 
     long freeBytes() {
-        return Math.max(0, freeBytes.get());
+        return Math.max(0, claimableBytes - claimedBytes.get());
     }
 }

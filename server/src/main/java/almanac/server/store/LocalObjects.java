@@ -86,13 +86,13 @@ final class LocalObjects implements AutoCloseable {
         if (seal.length() > Stored.MAX_SMALL_BYTES) {
             throw new IllegalArgumentException(name + " is too large for a log");
         }
-        space.claim(seal.sealedBytes(), purpose);
+        space.claim(LogFile.recordBytes(seal), purpose);
         if (purpose.lane == Lane.PROMPT) {
             recent.add(seal, sealed.slice(sealed.position() + seal.prefixBytes(), seal.length()));
         }
         return (purpose.lane == Lane.PROMPT ? promptLog : bulkLog)
                 .append(seal, sealed, stored -> publish(stored, condition))
-                .whenComplete((done, failure) -> space.settle(seal.sealedBytes()));
+                .whenComplete((done, failure) -> space.settle(LogFile.recordBytes(seal)));
     }
 
     void saveLarge(String name, Seal.Source source, Purpose purpose, Predicate<@Nullable Stored> condition)
@@ -133,7 +133,7 @@ final class LocalObjects implements AutoCloseable {
                 file.delete();
             }
         }
-        space.measure(bytes());
+        space.measure(this::bytes);
     }
 
     List<LogFile> sparseLogs() {

@@ -45,6 +45,11 @@ final class PeerCopies {
                     settled = false;
                     continue;
                 }
+                if (!wants(seal)) {
+                    // Another peer's follower finished it between the two checks above.
+                    copying.remove(seal.name());
+                    continue;
+                }
                 batch.add(seal);
                 batchBytes += seal.sealedBytes();
                 if (batchBytes > Stored.MAX_SMALL_BYTES) {
