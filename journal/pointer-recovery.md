@@ -57,5 +57,7 @@ default log lasts only about 7 s. Members now put off purging, for a minute at m
 `PointerFaultTest` races three clients on a counter across real processes, and checks each read and swap against what was
 acknowledged before it began. The faults are a killed leader, a frozen leader, failing writes, a kill of all, and a kill
 of a majority that is repeated in the middle of the cold start. Killed members get wiped or rolled-back disks.
+Longer runs of 15 faults passed with three members and with five. As a check on the tests, we let a cold start go ahead
+with only a majority, and `PointerRecoveryTest` failed.
 
 These tests don't cover network partitions, or a power loss that drops unsynced writes.
