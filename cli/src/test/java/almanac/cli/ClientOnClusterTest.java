@@ -1,0 +1,268 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import almanac.cli.cluster.Layout;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.client.Almanac;
+import almanac.client.Change;
+import almanac.client.Csv;
+import almanac.client.Edit;
+import almanac.client.Export;
+import almanac.client.HistoryEntry;
+import almanac.client.LookupOptions;
+import almanac.client.LookupReply;
+import almanac.client.Lookups;
+import almanac.client.Paging;
+import almanac.client.Problem;
+import almanac.client.Query;
+import almanac.client.RefusedException;
+import almanac.client.Rows;
+import almanac.client.Table;
+import almanac.client.TableName;
+import almanac.client.TableSummary;
+import almanac.client.Token;
+import almanac.client.Upload;
+import almanac.client.UploadEdit;
+import almanac.client.UploadOptions;
+import almanac.client.UploadResult;
+import almanac.client.WriteOptions;
+import almanac.engine.Role;
+import almanac.server.config.NodeConfig;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Response;
+import redis.clients.jedis.commands.ProtocolCommand;
+import redis.clients.jedis.exceptions.JedisDataException;
+import redis.clients.jedis.util.SafeEncoder;
+
+/** The Java client and a stock Redis client, against real processes. */
+@Timeout(300)
+class ClientOnClusterTest {
+    private static final ProtocolCommand LOOKUP = () -> SafeEncoder.encode("LOOKUP");
+    private static final LookupOptions UNHURRIED = LookupOptions.DEFAULT.withDeadline(Duration.ofMinutes(1));
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path dir;
+
+    private static LocalCluster cluster;
+    private static List<NodeConfig> serving;
+    private static Almanac admin;
+    private static String token;
+    private static Almanac almanac;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = LocalCluster.create(dir, new Layout(Ports.findFree(), 3, 1, 1, 1, Map.of(), null));
+        cluster.up();
+        serving = cluster.config().with(Role.SERVE);
+        admin = Almanac.connect(urls(), cluster.config().adminToken());
+        admin.createTenant("acme");
+        token = admin.createToken("acme", Token.Access.WRITE).secret();
+        almanac = Almanac.connect(urls(), token);
+    }
+
+    @AfterAll
+    static void stop() throws Exception {
+        cluster.down();
+    }
+
+    private static List<URI> urls() {
+        return serving.stream().map(NodeConfig::url).toList();
+    }
+
+    private static Table prices(String name) {
+        Table table = almanac.table("acme", name);
+        table.replace(Csv.of("sku,price\n007,1\nb,2\n"));
+        return table;
+    }
+
+    private static String refusal(Runnable call) {
+        return catchThrowableOfType(RefusedException.class, call::run).code();
+    }
+
+    @Test
+    void anyKeyComesBackAsGivenOverHttpAndResp() {
+        Table table = almanac.table("acme/keys");
+        table.create("key", List.of("key", "value"));
+        try (Lookups lookups = almanac.openLookups(UNHURRIED)) {
+            for (String key : List.of("007", ".", "..", "a/../b", "a b+c", "%2F?#", "é😀", "\r\n", "x".repeat(2048))) {
+                table.put(key, Map.of("value", key));
+                Map<String, String> row = Map.of("key", key, "value", key);
+                assertThat(lookups.get(table.name(), key).row(0)).contains(row);
+                assertThat(table.get(key).row()).contains(row);
+            }
+            assertThat(refusal(() -> lookups.get(TableName.parse("acme/none"), "k")))
+                    .isEqualTo("table_not_found");
+        }
+    }
+
+    @Test
+    void editsHonourConditionsAndKeys() {
+        Table table = prices("edits");
+        WriteOptions unchanged =
+                WriteOptions.DEFAULT.ifMatch(table.get("b").etag().orElseThrow());
+        long version = table.patch("b", Map.of("price", "3"), unchanged.idempotencyKey("once"))
+                .version();
+
+        assertThat(table.patch("b", Map.of("price", "3"), unchanged.idempotencyKey("once"))
+                        .version())
+                .isEqualTo(version);
+        assertThat(refusal(() -> table.delete("b", unchanged))).isEqualTo("row_changed");
+        assertThat(refusal(() -> table.put("b", Map.of(), WriteOptions.DEFAULT.ifAbsent())))
+                .isEqualTo("row_changed");
+
+        table.edit(List.of(Edit.delete("b"), Edit.put("c", Map.of()), Edit.patch("c", Map.of("price", "4"))));
+        assertThat(table.get("b").row()).isEmpty();
+        List<LookupReply> replies = almanac.lookup(List.of(
+                new Query(table.name(), List.of("b", "c")), new Query(TableName.parse("acme/none"), List.of("b"))));
+        assertThat(replies.get(0).rows())
+                .containsExactly(Optional.empty(), Optional.of(Map.of("sku", "c", "price", "4")));
+        assertThat(replies.get(1).error()).map(Problem::code).contains("table_not_found");
+        assertThat(table.changes(version - 1, Paging.first(1), Duration.ofMillis(100))
+                        .all()
+                        .map(Change::version))
+                .startsWith(version)
+                .endsWith(version + 1);
+    }
+
+    @Test
+    void uploadInPartsKeepsARacingEditAndCanBeUndone() throws Exception {
+        Table table = prices("parts");
+        Upload upload = table.openUpload(UploadOptions.DEFAULT);
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(zipped)) {
+            out.write("sku,price\nc,30\n".getBytes(StandardCharsets.UTF_8));
+        }
+        upload.putPart(2, Csv.of(zipped.toByteArray()).gzipped());
+        upload.putPart(1, Csv.of("sku,price\n007,10\nb,20\n"));
+        table.put("b", Map.of("price", "racing"));
+        assertThat(upload.status().parts()).containsExactly(1, 2);
+
+        upload.startCommit(2);
+        UploadResult result = upload.await(status -> {});
+        assertThat(List.of(result.rows(), result.rebasedEdits())).containsExactly(3L, 1L);
+        assertThat(upload.commit(2).version()).isEqualTo(result.version());
+        assertThat(upload.edits(Paging.FIRST).all().map(UploadEdit::key)).containsExactly("b");
+
+        upload.undo();
+        assertThat(table.rows(Paging.first(1)).all().map(row -> row.get("price")))
+                .containsExactlyInAnyOrder("1", "racing");
+    }
+
+    @Test
+    void droppedTableIsRestoredFromItsHistory() throws Exception {
+        Table table = prices("history");
+        long first = table.info().version();
+        UploadResult preview = table.replace(Csv.of("sku,price\nb,3\nc,4\n"), UploadOptions.DEFAULT.dryRun(true));
+        assertThat(List.of(preview.added(), preview.changed(), preview.removed()))
+                .containsOnly(1L);
+        table.delete("b");
+        assertThat(table.history(Paging.first(1)).all().map(HistoryEntry::version))
+                .startsWith(first + 1, first);
+        table.drop();
+
+        long restored = table.restore(first).version();
+        try (Export export = table.export()) {
+            assertThat(export.version()).isEqualTo(restored);
+            assertThat(new String(export.csv().readAllBytes(), StandardCharsets.UTF_8).lines())
+                    .containsExactlyInAnyOrder("sku,price", "007,1", "b,2");
+        }
+        assertThat(almanac.tables("acme", Paging.first(1)).all().map(TableSummary::name))
+                .contains("history");
+    }
+
+    @Test
+    void largeFileThatIsRefusedEarlyGetsItsRefusal() {
+        Table table = prices("refused");
+        Csv file = Csv.of("sku,price\nbroken\n" + "a,1\n".repeat(8 << 20));
+        assertThat(refusal(() -> table.replace(file))).isEqualTo("invalid_csv");
+        assertThat(refusal(() -> table.replace(file, UploadOptions.DEFAULT.with("typo", 1))))
+                .isEqualTo("unknown_option");
+    }
+
+    @Test
+    void stockRedisClientPipelinesLookups() {
+        long version = prices("redis").info().version();
+        NodeConfig node = serving.getFirst();
+        try (Jedis jedis = new Jedis(
+                node.host(),
+                node.respPort(),
+                DefaultJedisClientConfig.builder()
+                        .password(admin.createReadAllToken().secret())
+                        .timeoutMillis(60_000)
+                        .serverDefaultProtocol()
+                        .build())) {
+            assertThat(jedis.ping()).isEqualTo("PONG");
+            Pipeline pipeline = jedis.pipelined();
+            Response<Object> missing = pipeline.sendCommand(LOOKUP, "acme/none", "0", "k");
+            List<Response<Object>> replies = IntStream.range(0, 1000)
+                    .mapToObj(i -> pipeline.sendCommand(LOOKUP, "acme/redis", "" + version, "007", "absent" + i))
+                    .toList();
+            pipeline.sync();
+
+            assertThatThrownBy(missing::get)
+                    .isInstanceOf(JedisDataException.class)
+                    .hasMessageStartingWith("TABLE_NOT_FOUND");
+            for (Response<Object> reply : replies) {
+                List<?> parts = (List<?>) SafeEncoder.encodeObject(reply.get());
+                assertThat(parts.getFirst()).isEqualTo(version);
+                assertThat(parts.subList(2, 5))
+                        .isEqualTo(Arrays.asList(List.of("sku", "price"), List.of("007", "1"), null));
+            }
+        }
+    }
+
+    @Test
+    void editsAndLookupsGoOnWhicheverServingNodeIsFrozen() throws Exception {
+        Table table = prices("frozen");
+        try (Lookups lookups = almanac.openLookups(UNHURRIED)) {
+            lookups.get(table.name(), "b");
+            for (NodeConfig node : serving) {
+                signal("STOP", node);
+                try {
+                    for (int i = 0; i < 10; i++) {
+                        long version =
+                                table.put("b", Map.of("price", node.id() + i)).version();
+                        Rows rows = lookups.get(table.name(), "b");
+                        assertThat(rows.version()).isEqualTo(version);
+                        assertThat(rows.value(0, "price")).isEqualTo(node.id() + i);
+                    }
+                } finally {
+                    signal("CONT", node);
+                }
+            }
+        }
+        assertThat(table.info().version()).as("no edit was committed twice").isEqualTo(1 + 10L * serving.size());
+    }
+
+    private static void signal(String name, NodeConfig node) throws Exception {
+        long id = cluster.process(node.id()).orElseThrow().pid();
+        assertThat(new ProcessBuilder("bash", "-c", "kill -" + name + " " + id)
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}
