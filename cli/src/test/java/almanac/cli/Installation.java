@@ -1,0 +1,113 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.terminal.Exit;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The real bin/almanac, laid out as in a release but over the classes under test, and run as a user would. */
+record Installation(Path home) {
+    private static final long PATIENCE_MINUTES = 5;
+
+    record Result(int exit, String out, String err) {
+        Result expect(Exit expected) {
+            assertThat(exit).as("exit code after%n%s%s", out, err).isEqualTo(expected.code());
+            return this;
+        }
+
+        JsonNode json() {
+            return JsonMapper.shared().readTree(out);
+        }
+    }
+
+    record Running(Process process, Path out, Path err) {
+        Result finish() throws IOException, InterruptedException {
+            if (!process.waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES)) {
+                process.destroy();
+                throw new AssertionError("the command hangs:\n" + Files.readString(out) + Files.readString(err));
+            }
+            return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+        }
+    }
+
+    static Installation in(Path home) throws IOException {
+        for (String folder : List.of("bin", "lib", "tmp")) {
+            Files.createDirectories(home.resolve(folder));
+        }
+        for (String script : List.of("bin/almanac", "bin/environment.sh")) {
+            Files.copy(Path.of("..", script), home.resolve(script), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, Main.class.getName());
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
+        new JarOutputStream(Files.newOutputStream(home.resolve("lib/almanac-cli.jar")), manifest).close();
+        return new Installation(home);
+    }
+
+    /** Runs a command that must succeed. */
+    Result ok(String arguments) throws IOException, InterruptedException {
+        return run(arguments).expect(Exit.OK);
+    }
+
+    Result run(String arguments) throws IOException, InterruptedException {
+        return start(arguments).finish();
+    }
+
+    /** @param arguments as typed into a shell after {@code almanac}, with its quoting, redirections and pipes */
+    Running start(String arguments) throws IOException {
+        // In a file, since this JVM's locale may have no way to pass text beyond ASCII as an argument.
+        Path script = Files.writeString(temporary(), "exec bin/almanac " + arguments);
+        Path out = temporary();
+        Path err = temporary();
+        ProcessBuilder builder = new ProcessBuilder("bash", script.toString())
+                .directory(home.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(out.toFile())
+                .redirectError(err.toFile());
+        Map<String, String> environment = builder.environment();
+        environment.keySet().removeIf(name -> name.matches("ALMANAC_.*|LANG|LC_.*"));
+        environment.put("JAVA_HOME", System.getProperty("java.home"));
+        environment.put("XDG_STATE_HOME", home.resolve("state").toString());
+        environment.put("ALMANAC_CLI_JAVA_OPTIONS", "-Djava.io.tmpdir=" + home.resolve("tmp"));
+        return new Running(builder.start(), out, err);
+    }
+
+    Path write(String name, String text) throws IOException {
+        return Files.writeString(home.resolve(name), text);
+    }
+
+    static void await(String what, Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(PATIENCE_MINUTES);
+        while (!condition.call()) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("waiting until " + what)
+                    .isNegative();
+            TimeUnit.MILLISECONDS.sleep(20);
+        }
+    }
+
+    private Path temporary() throws IOException {
+        return Files.createTempFile(home, "command", "");
+    }
+}

@@ -1,0 +1,52 @@
+package almanac.cli;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.cli.terminal.Exit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** One default cluster with the tenant acme, for all test classes that take it as a parameter. It stays in target/. */
+record SharedCluster(Installation almanac, LocalCluster nodes) implements AutoCloseable {
+    static final class Resolver implements ParameterResolver {
+        @Override
+        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+            return parameter.getParameter().getType() == SharedCluster.class;
+        }
+
+        @Override
+        public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+            return context.getRoot()
+                    .getStore(ExtensionContext.Namespace.GLOBAL)
+                    .computeIfAbsent(SharedCluster.class, _ -> start());
+        }
+    }
+
+    private static SharedCluster start() {
+        try {
+            Path home = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "cluster-");
+            Installation almanac = Installation.in(home);
+            Installation.Result up = almanac.run("up --dir data --port " + Ports.findFree());
+            SharedCluster shared = new SharedCluster(almanac, LocalCluster.open(home.resolve("data")));
+            Runtime.getRuntime().addShutdownHook(new Thread(shared::close));
+            up.expect(Exit.OK);
+            almanac.ok("tenant create acme");
+            return shared;
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            nodes.retire();
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

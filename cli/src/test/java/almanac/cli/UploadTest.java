@@ -1,0 +1,130 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.Installation.Result;
+import almanac.cli.Installation.Running;
+import almanac.cli.terminal.Exit;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tools.jackson.databind.JsonNode;
+
+@ExtendWith(SharedCluster.Resolver.class)
+class UploadTest {
+    /** About 8 MB, with two lines a row. */
+    private static final int ROWS = 100_000;
+
+    private static final String NOTE = "a, \"quoted\"\nnote " + "x".repeat(50);
+    private static final String FILE = IntStream.range(0, ROWS)
+            .mapToObj(row -> "k" + row + ",\"" + NOTE.replace("\"", "\"\"") + "\"\r\n")
+            .collect(Collectors.joining("", "sku,note\r\n", ""));
+
+    private final SharedCluster cluster;
+    private final Installation almanac;
+
+    UploadTest(SharedCluster cluster) {
+        this.cluster = cluster;
+        this.almanac = cluster.almanac();
+    }
+
+    @Test
+    void aGzippedPipeInUtf16ArrivesWhole() throws Exception {
+        Files.writeString(almanac.home().resolve("excel.csv"), FILE, StandardCharsets.UTF_16);
+        JsonNode result = almanac.ok("upload acme/piped - --part-size 1 --compress --json < <(gzip -1 < excel.csv)")
+                .json();
+        assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
+        assertThat(almanac.ok("get acme/piped k0 k99999 --column note").out()).isEqualTo(NOTE + "\n" + NOTE + "\n");
+    }
+
+    @Test
+    void anErrorInALatePartNamesTheFilesOwnLineAndChangesNothing() throws Exception {
+        almanac.write("broken.csv", FILE.replace("\nk70000,", "\nk70000,extra,"));
+        Result result =
+                almanac.run("upload acme/broken broken.csv --part-size 1").expect(Exit.REFUSED);
+        assertThat(result.err()).contains("broken.csv, line 140002: ", "header on line 1 ");
+        almanac.run("status acme/broken").expect(Exit.NOT_FOUND);
+    }
+
+    @Test
+    void aGzipFileThatWasCutShortIsRefused() throws Exception {
+        almanac.write("whole.csv", FILE);
+        Result result = almanac.run("upload acme/cut - --part-size 1 < <(gzip < whole.csv | head -c -20000)");
+        assertThat(result.expect(Exit.REFUSED).err()).contains("gzip");
+        almanac.run("status acme/cut").expect(Exit.NOT_FOUND);
+    }
+
+    @Test
+    void aRefusalsCureCanBePastedIntoTheCommand() throws Exception {
+        almanac.write("empty.csv", "sku,note\n");
+        assertThat(almanac.run("upload acme/empty empty.csv")
+                        .expect(Exit.REFUSED)
+                        .err())
+                .contains("--allow-empty=true");
+        almanac.ok("upload acme/empty empty.csv --allow-empty=true");
+    }
+
+    @Test
+    void aKilledUploadResumesWithItsBaseAndSkipsItsSavedParts() throws Exception {
+        almanac.ok("table create acme/resumed sku note");
+        almanac.write("resumed.csv", FILE);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = interrupt(valve, "acme/resumed resumed.csv");
+            almanac.ok("put acme/resumed k5 note=meanwhile");
+
+            valve.allow(FILE.length() - (3 << 20));
+            JsonNode result = almanac.ok(upload).json();
+            assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
+            assertThat(result.required("rebased_edits").asLong()).isEqualTo(1);
+            assertThat(almanac.ok("get acme/resumed k5 k6 --column note").out()).isEqualTo("meanwhile\n" + NOTE + "\n");
+        }
+    }
+
+    @Test
+    void aFileThatChangedIsNotResumed() throws Exception {
+        Path file = almanac.write("changed.csv", FILE);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-2").url())) {
+            String upload = interrupt(valve, "acme/changed changed.csv");
+            FileTime modified = Files.getLastModifiedTime(file);
+            Files.setLastModifiedTime(Files.writeString(file, FILE.replace("\nk1,", "\nK1,")), modified);
+
+            valve.allow(Long.MAX_VALUE);
+            almanac.ok(upload);
+            almanac.ok("get acme/changed K1");
+        }
+    }
+
+    @Test
+    void oneKeyHasOneOutcomeAndRefusesAnotherFile() throws Exception {
+        almanac.write("keyed.csv", FILE);
+        String upload = "upload acme/keyed keyed.csv --part-size 2 --idempotency-key nightly --json";
+        assertThat(almanac.ok(upload).json()).isEqualTo(almanac.ok(upload).json());
+        almanac.write("keyed.csv", FILE.replace("\nk1,", "\nK1,"));
+        assertThat(almanac.run(upload)
+                        .expect(Exit.REFUSED)
+                        .json()
+                        .at("/error/code")
+                        .asString())
+                .isEqualTo("idempotency_key_reused");
+    }
+
+    /** Kills an upload that is in the middle of its fifth part, and returns its command. */
+    private String interrupt(Valve valve, String tableAndFile) throws Exception {
+        String command = "upload " + tableAndFile
+                + " --part-size 1 --parallel 1 --json --token-file data/admin.token --url " + valve.url();
+        valve.allow(5 << 20);
+        Running first = almanac.start(command);
+        Installation.await(
+                "the upload is cut off",
+                () -> valve.isShut() || !first.process().isAlive());
+        first.process().destroyForcibly();
+        Result killed = first.finish();
+        assertThat(killed.out() + killed.err()).doesNotContain("{");
+        return command;
+    }
+}
