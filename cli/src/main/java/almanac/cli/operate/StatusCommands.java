@@ -6,10 +6,12 @@ import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.Almanac;
 import almanac.client.Table;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 
 /** Looking at a cluster or a table from outside. */
 public final class StatusCommands {
@@ -46,6 +48,18 @@ public final class StatusCommands {
         protected Exit run(Table table) {
             JsonNode report = table.inspect();
             output.result(report, () -> Text.outline(report));
+            List<JsonNode> verdicts = report.required("copies")
+                    .valueStream()
+                    .map(copy -> copy.path("matches"))
+                    .toList();
+            if (verdicts.contains(BooleanNode.FALSE)) {
+                output.remark("A copy's content differs from the snapshot's.");
+                return Exit.FAILED;
+            }
+            if (!verdicts.stream().allMatch(BooleanNode.TRUE::equals)) {
+                output.remark("A copy did not answer, and so was not verified.");
+                return Exit.UNAVAILABLE;
+            }
             return Exit.OK;
         }
     }

@@ -1,6 +1,7 @@
 package almanac.cli.terminal;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -9,7 +10,10 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Formats things for people. Scripts use {@code --json}. */
 public final class Text {
@@ -98,7 +102,7 @@ public final class Text {
             if (value.isObject() || value.path(0).isObject()) {
                 String body = value.isObject()
                         ? outline(value)
-                        : records(value.valueStream().toList());
+                        : recordsWithDetails(value.valueStream().toList());
                 sections.add((inert(field.getKey()) + "\n" + body.indent(2)).stripTrailing());
             } else {
                 plain.add(List.of(field.getKey(), cell(field.getKey(), value)));
@@ -108,6 +112,29 @@ public final class Text {
             sections.addFirst(table(plain));
         }
         return String.join("\n\n", sections);
+    }
+
+    /** Objects inside the records get tables of their own, whose lines start with the record's first field. */
+    private static String recordsWithDetails(List<JsonNode> objects) {
+        List<JsonNode> plain = new ArrayList<>();
+        Map<String, List<JsonNode>> details = new LinkedHashMap<>();
+        for (JsonNode object : objects) {
+            ObjectNode line = JsonNodeFactory.instance.objectNode();
+            object.forEachEntry((field, value) -> {
+                if (value instanceof ObjectNode inner && !line.isEmpty()) {
+                    details.computeIfAbsent(field, _ -> new ArrayList<>())
+                            .add(line.objectNode()
+                                    .set(field, line.iterator().next())
+                                    .setAll(inner));
+                } else {
+                    line.set(field, value);
+                }
+            });
+            plain.add(line);
+        }
+        return Stream.concat(Stream.of(plain), details.values().stream())
+                .map(Text::records)
+                .collect(Collectors.joining("\n\n"));
     }
 
     private static String cell(String field, JsonNode value) {

@@ -6,14 +6,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /** Some whole rows of a file, under the header that makes them a file of their own. Numbers count from 1. */
 record Part(int number, byte[] top, List<Slice> rows) {
-    static final int STEP_BYTES = 256 << 10;
-
     long rowBytes() {
         return rows.stream().mapToLong(Slice::length).sum();
     }
@@ -37,14 +34,7 @@ record Part(int number, byte[] top, List<Slice> rows) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return inSteps(bytes.toByteArray());
-    }
-
-    /** Slices short enough for the progress to move smoothly. */
-    static List<Slice> inSteps(byte[] bytes) {
-        return IntStream.iterate(0, from -> from < bytes.length, from -> from + STEP_BYTES)
-                .mapToObj(from -> new Slice(bytes, from, Math.min(bytes.length, from + STEP_BYTES)))
-                .toList();
+        return List.of(Slice.of(bytes.toByteArray()));
     }
 
     /** A line ends with LF, CRLF or CR, as on the server. */

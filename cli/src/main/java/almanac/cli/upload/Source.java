@@ -2,11 +2,15 @@ package almanac.cli.upload;
 
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,35 @@ final class Source implements AutoCloseable {
             throw new Failure(Exit.USAGE, path + " is a folder. Name a CSV file");
         }
         return new Source(path.toString(), Files.newInputStream(path), Files.isRegularFile(path) ? path : null);
+    }
+
+    /** The same bytes as a file, which a request can read again when it is retried. */
+    Source rereadable() throws IOException {
+        if (file != null) {
+            return new Source(name, Files.newInputStream(file), file);
+        }
+        Path copy = Files.createTempFile("almanac-upload-", "");
+        copy.toFile().deleteOnExit();
+        try (OutputStream sink = Files.newOutputStream(copy)) {
+            stream.transferTo(sink);
+        }
+        return new Source(name, Files.newInputStream(copy), copy);
+    }
+
+    /** Reads a file from its start. If it changes, the stream fails and never ends as if whole. */
+    InputStream reopen() {
+        try {
+            return new FilterInputStream(Files.newInputStream(Objects.requireNonNull(file))) {
+                @Override
+                public int read(byte[] buffer, int offset, int length) throws IOException {
+                    int read = in.read(buffer, offset, length);
+                    requireUnchanged();
+                    return read;
+                }
+            };
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     String name() {
@@ -63,9 +96,7 @@ final class Source implements AutoCloseable {
     /** A file that was written to while it was read may be half old and half new, or cut short. */
     void requireUnchanged() throws IOException {
         if (!identify().equals(identity)) {
-            throw new Failure(
-                    Exit.FAILED,
-                    name + " changed while it was being read, so nothing was committed. Upload it once it is complete");
+            throw new IOException(name + " changed while it was being read. Upload it once it is complete");
         }
     }
 

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * agree on where a row ends. The cuts depend only on the content, which lets a later run skip parts. For one thread.
  */
 final class Splitter implements AutoCloseable {
+    private static final int LARGEST_READ_BYTES = 256 << 10;
+
     private final InputStream source;
     private final TextInput text;
     private final int partBytes;
@@ -38,7 +40,7 @@ final class Splitter implements AutoCloseable {
     Splitter(InputStream source, Dialect dialect, int partBytes) throws IOException {
         this.source = source;
         this.partBytes = partBytes;
-        this.readBytes = Math.min(partBytes, Part.STEP_BYTES);
+        this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
         this.text = new TextInput(dialect, Limits.UPLOAD_BYTES);
         HeaderSearch search = new HeaderSearch(dialect.delimiter(), 1);
         Header found = null;

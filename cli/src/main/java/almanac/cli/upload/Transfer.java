@@ -17,11 +17,10 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Takes one source to its outcome: a small file in one request, and anything else in parts. */
+/** Takes one source to its outcome: in one request, or in parts. */
 final class Transfer {
     record Pace(int partBytes, int parallel, boolean compress) {}
 
@@ -31,7 +30,6 @@ final class Transfer {
     private final Pace pace;
     private final Progress progress;
     private final Meter meter = new Meter();
-    private @Nullable LineMap lines;
 
     Transfer(Table table, Source source, Map<String, String> query, Pace pace, Progress progress) {
         this.table = table;
@@ -42,12 +40,12 @@ final class Transfer {
     }
 
     UploadResult inOneRequest(String idempotencyKey) throws IOException {
-        boolean gzip = source.isGzip();
-        byte[] bytes = source.stream().readAllBytes();
-        source.requireUnchanged();
-        progress.show(() -> meter.line(bytes.length));
-        Csv body = meter.body(Part.inSteps(bytes), bytes.length);
-        return table.replace(gzip ? body.gzipped() : body, BaseOptions.toClient(query, idempotencyKey));
+        try (Source file = source.rereadable()) {
+            double sizeBytes = file.sizeBytes();
+            progress.show(() -> meter.line(sizeBytes));
+            Csv body = meter.body(file::reopen, 1);
+            return table.replace(file.isGzip() ? body.gzipped() : body, BaseOptions.toClient(query, idempotencyKey));
+        }
     }
 
     /** Comes before any reading, so that edits made while a slow pipe fills count as newer than the file. */
@@ -62,11 +60,16 @@ final class Transfer {
         double sizeBytes = source.sizeBytes();
         Dialect dialect = new Dialect(source.isGzip(), query.get("delimiter"), query.get("charset"));
         try (Splitter splitter = new Splitter(source.stream(), dialect, pace.partBytes())) {
-            lines = splitter.lineMap();
+            LineMap lines = splitter.lineMap();
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
-            int parts = new PartSender(upload, meter, pace.parallel(), pace.compress()).send(splitter, lines, needed);
-            source.requireUnchanged();
-            return parts;
+            try {
+                int parts =
+                        new PartSender(upload, meter, pace.parallel(), pace.compress()).send(splitter, lines, needed);
+                source.requireUnchanged();
+                return parts;
+            } catch (RefusedException refused) {
+                throw new Failure(Exit.of(refused), lines.relocate(Failure.errorOf(refused)));
+            }
         } catch (CsvFault brokenGzip) {
             throw refusal("invalid_csv", "the gzip data is damaged or cut short. Zip the file again.");
         } catch (AlmanacException flaw) {
@@ -74,24 +77,16 @@ final class Transfer {
             ObjectNode error = JsonMapper.shared().valueToTree(problem.details());
             throw new Failure(
                     Exit.REFUSED, error.put("code", problem.code().code()).put("message", problem.message()));
-        } catch (RefusedException refused) {
-            throw located(refused);
         }
     }
 
     UploadResult commit(Upload upload, int parts) throws InterruptedException {
-        try {
-            progress.show(() -> "Building");
-            upload.startCommit(parts);
-            return upload.await(status -> progress.show(() -> describe(status)));
-        } catch (RefusedException refused) {
-            throw located(refused);
-        }
+        upload.startCommit(parts);
+        return await(upload);
     }
 
-    private Failure located(RefusedException refused) {
-        ObjectNode error = Failure.errorOf(refused);
-        return new Failure(Exit.of(refused), lines == null ? error : lines.relocate(error));
+    UploadResult await(Upload upload) throws InterruptedException {
+        return upload.await(status -> progress.show(() -> describe(status)));
     }
 
     private static Failure refusal(String code, String message) {

@@ -15,6 +15,7 @@ import almanac.client.Table;
 import almanac.client.UnavailableException;
 import almanac.client.Upload;
 import almanac.client.UploadResult;
+import almanac.client.UploadStatus;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,20 +91,16 @@ public final class UploadCommand extends TableCommand {
         Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel, compress);
         try (Progress progress = new Progress(quiet, () -> "Waiting for " + source.name())) {
             Transfer transfer = new Transfer(table, source, options.query(), pace, progress);
-            if (source.sizeBytes() <= pace.partBytes() && !compress) {
+            // Only for a single request can the cluster tell whether a key comes back with the same content.
+            if (idempotencyKey.given().isPresent() || (source.sizeBytes() <= pace.partBytes() && !compress)) {
                 return transfer.inOneRequest(idempotencyKey.value());
             }
             Optional<String> identity = source.identity();
             if (identity.isEmpty()) {
                 return fromPipe(table, transfer);
             }
-            List<Object> request = List.of(
-                    connection.nodes(),
-                    table.name(),
-                    identity.get(),
-                    options.query(),
-                    partMegabytes,
-                    idempotencyKey.given());
+            List<Object> request =
+                    List.of(connection.nodes(), table.name(), identity.get(), options.query(), partMegabytes);
             return fromFile(transfer, Bookmark.of(request.toString()));
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
@@ -112,24 +109,27 @@ public final class UploadCommand extends TableCommand {
 
     private UploadResult fromFile(Transfer transfer, Bookmark bookmark) throws IOException, InterruptedException {
         Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
-        String key = earlierKey.orElse(idempotencyKey.value());
+        Exit ifCutOff = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
         try {
-            bookmark.save(key);
-        } catch (IOException e) {
-            output.remark(
-                    "This upload won't be able to resume: can't write " + bookmark.file() + ". Set XDG_STATE_HOME.");
-        }
-        Exit ifCutOff = Exit.UNAVAILABLE;
-        try {
-            Upload upload = transfer.open(key);
-            Set<Integer> durable =
-                    earlierKey.isPresent() ? Set.copyOf(upload.status().parts()) : Set.of();
-            if (earlierKey.isPresent()) {
-                output.remark("Resuming upload " + upload.id() + ", which has " + count(durable.size(), "part") + ".");
+            Upload upload = earlierKey
+                    .map(transfer::open)
+                    .filter(earlier -> !earlier.status().state().equals("aborted"))
+                    .orElseGet(() -> transfer.open(remember(bookmark, idempotencyKey.value())));
+            UploadStatus status = upload.status();
+            UploadResult result;
+            if (status.state().equals("open")) {
+                if (!status.parts().isEmpty()) {
+                    output.remark("Resuming upload " + upload.id() + ", which has "
+                            + count(status.parts().size(), "part") + ".");
+                }
+                int parts = sendOrAbort(transfer, upload, Set.copyOf(status.parts()));
+                ifCutOff = Exit.OUTCOME_UNKNOWN;
+                result = transfer.commit(upload, parts);
+            } else {
+                output.remark(
+                        "An interrupted run had sent the whole file, as upload " + upload.id() + ". Its outcome:");
+                result = transfer.await(upload);
             }
-            int parts = sendOrAbort(transfer, upload, durable);
-            ifCutOff = Exit.OUTCOME_UNKNOWN;
-            UploadResult result = transfer.commit(upload, parts);
             bookmark.remove();
             return result;
         } catch (OutcomeUnknownException | UnavailableException cutOff) {
@@ -138,6 +138,16 @@ public final class UploadCommand extends TableCommand {
             bookmark.remove();
             throw refused;
         }
+    }
+
+    private String remember(Bookmark bookmark, String key) {
+        try {
+            bookmark.save(key);
+        } catch (IOException e) {
+            output.remark(
+                    "This upload won't be able to resume: can't write " + bookmark.file() + ". Set XDG_STATE_HOME.");
+        }
+        return key;
     }
 
     private UploadResult fromPipe(Table table, Transfer transfer) throws IOException, InterruptedException {
