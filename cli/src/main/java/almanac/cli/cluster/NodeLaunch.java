@@ -57,7 +57,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         options.add("-XX:ErrorFile=" + cluster.folderOf(node).toAbsolutePath().resolve("crash-%p.log"));
         // The JVM refuses two collectors, so the operator's choice has to displace ours.
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(collector(node, heapMegabytes, cores <= 4 && neighbours > cores));
+            options.addAll(tuning(node, heapMegabytes, cores <= 4 && neighbours > cores));
         }
         options.addAll(added);
         return options;
@@ -70,10 +70,11 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                 : Math.clamp(memoryMegabytes / Math.max(4, 2 * neighbours), 256, 8 << 10);
     }
 
-    private static List<String> collector(NodeConfig node, long heapMegabytes, boolean crowded) {
+    private static List<String> tuning(NodeConfig node, long heapMegabytes, boolean crowded) {
         if (crowded) {
-            // With more nodes than cores, a concurrent collector's threads would only take turns with the work.
-            return List.of("-XX:+UseSerialGC", "-Xms48m");
+            // With more nodes than cores, a concurrent collector's threads would only take turns with the work, and
+            // so many optimizing compilers would more than double the time to start.
+            return List.of("-XX:+UseSerialGC", "-Xms48m", "-XX:TieredStopAtLevel=1");
         }
         if (onlyBuilds(node)) {
             // Large regions and a small young generation: most of a builder's heap is spills, which live until sorted.
