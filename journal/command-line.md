@@ -1,6 +1,6 @@
 # The command line: builds, processes and uploads in parts
 
-Timings here come from a 32-core machine that was loaded by other work (load average 35 to 40), so they are rough.
+Timings here come from a 32-core machine that was loaded by other work (load average 35 to 160), so they are rough.
 
 ## Builds are folders named after their sources
 
@@ -21,6 +21,22 @@ A pid file survives `kill -9`, a restored disk and a reboot, and the number may 
 command line fails on long class paths, which Java cuts at a page. The node holds two byte locks instead. The first keeps a
 second node out. The second is taken once `pid` is written, and is the only one that `up` and `down` test, so that looking
 never turns a starting node away.
+
+## JVM options that looked harmless
+
+**ZGC's initial heap.** We set only `-Xmx`, and assumed that an idle heap costs nothing. ZGC commits its initial size, a 64th
+of RAM, as shared memory that a process's RSS doesn't show. On 128 GB that is 2 GB for each of 11 nodes, and a few idle
+clusters brought out the kernel's OOM killer. Nodes now start at 128 MB. The soft limit of a third of the heap is reasoned, and
+was not measured under load.
+
+**Thirteen optimizing compilers on two cores.** `up`, pinned to 2 cores, one run each:
+
+| | Ready after | CPU | Memory in all |
+|---|---|---|---|
+| Serial collector | 106 s | 213 s | 2.2 GB |
+| Also the quick compiler only (chosen) | 45 s | 89 s | 1.7 GB |
+
+That gives up peak speed on such a machine, by an amount that was not measured. Class data sharing is untried.
 
 ## `nice` does nothing across sessions
 
