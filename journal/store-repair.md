@@ -24,8 +24,9 @@ tombstones would need their own collection, and the cleaner can delete an object
 - Each retry fetched a longer page with new puts in flight, so a node might not become ready during an upload.
 - Nodes that restarted together with full disks could not reconcile, so nothing could be listed, so nothing was freed.
 
-The test for that last case then failed once, on two loaded cores. Two races could cause it, and both were closed: a write that
-ended during a measurement of free space was not counted, and two followers could copy the same object.
+The test for that last case then failed about one run in four on two cores. The first guess was two races, which were real and were
+closed: a write that ended during a measurement of free space went uncounted, and two followers could copy one object. The
+cause was another: after a restart, the zeros ahead of a log's records counted against `store_capacity_bytes`.
 
 ## Measured
 

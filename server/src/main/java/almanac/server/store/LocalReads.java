@@ -61,10 +61,14 @@ final class LocalReads {
 
     /** Checks a whole object, telling {@code pace} the size of each piece. */
     void verify(String name, IntConsumer pace) {
+        // A failure that another read reports meanwhile is newer than what this one has seen.
+        boolean suspected = corrupt.containsKey(name);
         read(name, (seal, channel, start) -> {
             new SealedReader(name, Disk.from(channel, start))
                     .readContent((position, piece) -> pace.accept(piece.remaining()));
-            corrupt.remove(name);
+            if (suspected) {
+                corrupt.remove(name);
+            }
             return new Wire.Answer(Wire.Found.YES, NOTHING);
         });
     }

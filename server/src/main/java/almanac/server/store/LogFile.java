@@ -137,6 +137,8 @@ final class LogFile {
             position += recordBytes(record.seal());
             expected = position;
         }
+        // The zeros ahead were not counted as used while the file was written, so they aren't now.
+        size = Math.min(size, expected);
         int synced = lastGroup;
         records.removeIf(record -> record.position() >= synced && !isWhole(bytes, record));
         return records;
