@@ -19,6 +19,7 @@ import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
@@ -35,6 +36,9 @@ public final class HttpApi {
     private static final String BEARER = "Bearer ";
     private static final int MAX_LINE_BYTES = 16 << 10;
     private static final int MAX_HEADER_BYTES = 32 << 10;
+
+    /** A connection is closed after this many stall timeouts without a request, or up to twice as many. */
+    private static final int IDLE_STALLS = 3;
 
     private final NodeConfig self;
     private final PeerNetwork network;
@@ -87,11 +91,13 @@ public final class HttpApi {
                         .setMaxConcurrentStreams(10_000)
                         .setInitialWindowSize(8 << 20)
                         .setMaxHeaderListSize(MAX_LINE_BYTES + MAX_HEADER_BYTES));
-        Supplier<Deployable> server = () -> context -> vertx.createHttpServer(options)
-                .requestHandler(request -> handle(request, context))
-                .invalidRequestHandler(request -> refuseMalformed(request, context))
-                .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
-                .listen();
+        Supplier<Deployable> server = () -> context -> {
+            HttpServer handlers = vertx.createHttpServer(options)
+                    .requestHandler(request -> handle(request, context))
+                    .invalidRequestHandler(request -> refuseMalformed(request, context))
+                    .exceptionHandler(failure -> LOG.debug("A connection failed", failure));
+            return Http1Guard.listen(vertx, handlers, options, IDLE_STALLS * capacity.stallMillis());
+        };
         vertx.deployVerticle(server, new DeploymentOptions().setInstances(loops))
                 .await();
     }

@@ -6,6 +6,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
@@ -21,6 +22,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Relay {
     private static final long CHECK_MILLIS = 250;
+    private static final int MAX_UNSENT_BYTES = 2 << 20;
 
     /** A builder is given up when it has seemed down, and nothing has moved, for this many checks in a row. */
     private static final int CHECKS_UNTIL_DEAD = 6;
@@ -37,6 +39,7 @@ final class Relay {
     private final CompletableFuture<Reply> done = new CompletableFuture<>();
     private boolean sentWhole;
     private boolean receivedWhole;
+    private int unsentBytes;
     private int silentChecks;
 
     Relay(Exchange exchange, HttpClientRequest onward, String builder, BooleanSupplier builderIsLive) {
@@ -73,25 +76,36 @@ final class Relay {
             onward.setChunked(true);
         }
         onward.continueHandler(_ -> exchange.inviteBody());
-        onward.setWriteQueueMaxSize(1 << 20).drainHandler(_ -> request.resume());
         onward.writeHead();
         request.exceptionHandler(_ -> {
                     if (!sentWhole) {
                         done.completeExceptionally(StreamedBody.cut());
                     }
                 })
-                .handler(chunk -> {
-                    silentChecks = 0;
-                    onward.write(chunk);
-                    if (onward.writeQueueFull()) {
-                        request.pause();
-                    }
-                })
+                .handler(this::send)
                 .endHandler(_ -> {
                     sentWhole = true;
                     onward.end();
                 })
                 .resume();
+    }
+
+    /** Counts bytes itself, since a connection on another event loop can't say in time whether its queue is full. */
+    private void send(Buffer chunk) {
+        int bytes = chunk.length();
+        unsentBytes += bytes;
+        if (unsentBytes > MAX_UNSENT_BYTES) {
+            exchange.request.pause();
+        }
+        onward.write(chunk)
+                .onSuccess(_ -> exchange.onLoop(() -> {
+                    silentChecks = 0;
+                    unsentBytes -= bytes;
+                    boolean drained = unsentBytes <= MAX_UNSENT_BYTES / 2 && unsentBytes + bytes > MAX_UNSENT_BYTES / 2;
+                    if (drained && !exchange.request.isEnded()) {
+                        exchange.request.resume();
+                    }
+                }));
     }
 
     private void relayReply(HttpClientResponse reply) {

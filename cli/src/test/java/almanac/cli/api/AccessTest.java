@@ -1,0 +1,106 @@
+package almanac.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class AccessTest extends ApiContract {
+    @Test
+    void onlyHealthAndStaticFilesAreOpen() {
+        Http nobody = http.as("");
+        nobody.get("/health").ok();
+        assertThat(nobody.get("/openapi.json").header("Content-Security-Policy"))
+                .contains("default-src 'none'");
+        nobody.get("/web/..%2Fopenapi.json").fails(404, "not_found");
+        for (String path : List.of(
+                table, table + "?typo=1", "/metrics", "/v1/status", "/v1/placement", "/nowhere", "/internal/x")) {
+            nobody.get(path).fails(401, "unauthorized");
+        }
+        http.as(http.token() + "0").get(table).fails(401, "unauthorized");
+        http.as("alm_0123456789abcdef_0").post(table + "/replace", PRICES).fails(401, "unauthorized");
+    }
+
+    @Test
+    void missingRightIsRefusedBeforeAnythingElse() {
+        Http reader = http.as(token("read"));
+        reader.put(table + "/rows/a?typo=1", "not json").fails(403, "forbidden");
+        reader.post(table + "/replace", PRICES).fails(403, "forbidden");
+        reader.delete(table).fails(403, "forbidden");
+        reader.get(table).fails(404, "table_not_found");
+        http.get("/v1/tenants/another/tables/prices").fails(403, "forbidden");
+        http.put(tenant, "").fails(403, "forbidden");
+        http.post(tenant + "/tokens", "{'access':'read'}").fails(403, "forbidden");
+        for (String path : List.of("/v1/status", "/metrics", "/v1/tenants", table + "/inspect")) {
+            http.get(path).fails(403, "forbidden");
+        }
+    }
+
+    @Test
+    void tokenWorksOnAnyNodeUntilRevoked() {
+        JsonNode issued = admin.post(tenant + "/tokens", "{'access':'read'}").ok();
+        String id = issued.required("id").asString();
+        String token = issued.required("token").asString();
+        assertHas(
+                via("store-1").as(token).get("/v1/whoami").ok(),
+                "{'token':'%s','tenant':'%s','access':'read'}".formatted(id, tenantName));
+        admin.delete("/v1/tokens/" + id).fails(404, "not_found");
+        admin.delete(tenant + "/tokens/" + id).ok();
+        http.as(token).get("/v1/whoami").fails(401, "unauthorized");
+    }
+
+    @Test
+    void tokenForAllTenantsOnlyReads() {
+        replace("", PRICES).ok();
+        admin.post("/v1/tokens", "{'access':'write'}").fails(400, "invalid_request");
+        admin.post(tenant + "/tokens", "{'access':'admin'}").fails(400, "invalid_request");
+        JsonNode issued = admin.post("/v1/tokens", "{'access':'read'}").ok();
+        Http enricher = http.as(issued.required("token").asString());
+        enricher.get(table + "/rows/a").ok();
+        enricher.delete(table + "/rows/a").fails(403, "forbidden");
+        admin.delete("/v1/tokens/" + issued.required("id").asString()).ok();
+        enricher.get(table + "/rows/a").fails(401, "unauthorized");
+    }
+
+    @Test
+    void tablesNeedATenantAndAPlainName() {
+        admin.put(tenant, "").ok();
+        assertThat(column(admin.all("/v1/tenants?limit=2", "tenants"), "name")).containsOnlyOnce(tenantName);
+        String orphan = "/v1/tenants/absent/tables/prices";
+        admin.put(orphan, "{'key':'a','columns':['a']}").fails(404, "tenant_not_found");
+        admin.post(orphan + "/replace", PRICES).fails(404, "tenant_not_found");
+        admin.post(orphan + "/uploads", "").fails(404, "tenant_not_found");
+        http.post(tenant + "/tables/..%2Fx/replace", PRICES).fails(400, "invalid_request");
+    }
+
+    @Test
+    void tableIsMadeDescribedConfiguredAndDropped() {
+        String shape = "{'key':'sku','columns':['sku','price']}";
+        assertThat(http.put(table, shape).version()).isEqualTo(1);
+        assertThat(http.put(table, shape).version()).isEqualTo(1);
+        http.put(table, "{'key':'sku','columns':['sku']}").fails(409, "table_exists");
+        http.put(table + "/rows/a", "{}").ok();
+        JsonNode described = http.get(table).ok();
+        assertHas(described, "{'version':2,'key':'sku','columns':['sku','price'],'rows':1,'oldest_version':1}");
+        assertThat(column(described.required("copies"), "node")).containsExactlyInAnyOrder("serve-1", "serve-2");
+        assertHas(http.patch(table, "{'copies':5,'overwrite_edits':true}").ok(), "{'copies':5,'overwrite_edits':true}");
+        http.patch(table, "{'copy':5}").fails(400, "unknown_option");
+        http.put(table + "2", shape).ok();
+        assertThat(column(http.all(tenant + "/tables?limit=1", "tables"), "name"))
+                .containsExactly("prices", "prices2");
+        assertThat(http.delete(table).version()).isEqualTo(3);
+        http.get(table).fails(404, "table_not_found");
+        assertThat(http.put(table, shape).version()).isEqualTo(4);
+    }
+
+    @Test
+    void operatorSeesStatusMetricsAndCopies() {
+        replace("", PRICES).ok();
+        assertThat(admin.get("/v1/status").ok().required("nodes"))
+                .hasSameSizeAs(cluster.config().nodes());
+        assertThat(admin.get("/metrics").text()).contains("# TYPE").doesNotContain(http.token());
+        assertThat(column(admin.get(table + "/inspect").ok().required("copies"), "matches"))
+                .containsExactly("true", "true");
+    }
+}

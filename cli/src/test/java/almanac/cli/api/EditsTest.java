@@ -1,0 +1,99 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URLEncoder;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EditsTest extends ApiContract {
+    @BeforeEach
+    void makeTable() {
+        replace("", PRICES).ok();
+    }
+
+    @Test
+    void putPatchAndDeleteEachCommitAVersion() {
+        assertThat(http.put(table + "/rows/a", "{'price':'9'}").version()).isEqualTo(2);
+        assertThat(via("pointer-1").patch(table + "/rows/b", "{'price':'8'}").version())
+                .isEqualTo(3);
+        assertThat(http.delete(table + "/rows/c").version()).isEqualTo(4);
+        assertThat(http.delete(table + "/rows/never").version()).isEqualTo(5);
+        http.patch(table + "/rows/c", "{'price':'7'}").fails(404, "row_not_found");
+        http.put(table + "/rows/a", "{'prize':'7'}").fails(400, "unknown_column");
+        assertThat(rows()).containsExactly("a,,9", "b,Bean,8");
+    }
+
+    @Test
+    void batchIsAllOrNothingAndInOrder() {
+        String put = "{'op':'put','key':7,'row':{'name':'Seven'}}";
+        http.post(table + "/edits", "{'edits':[%s,{'op':'patch','key':'z','row':{}}]}".formatted(put))
+                .fails(404, "row_not_found");
+        http.post(table + "/edits", "{'edits':[{'op':'delete','key':'a','if':1}]}")
+                .fails(400, "unknown_option");
+        http.post(table + "/edits", "{'edits':[{'op':'put','key':'a'}]}").fails(400, "invalid_request");
+        String batch = "{'edits':[" + put + ",{'op':'patch','key':'7','row':{'price':7}},{'op':'delete','key':'a'}]}";
+        assertThat(http.post(table + "/edits", batch).version()).isEqualTo(2);
+        assertThat(rows()).containsExactly("7,Seven,7", "b,Bean,2", "c,Corn,3");
+    }
+
+    @Test
+    void valuesKeepTheTextThatTheyWereWrittenIn() {
+        for (String number : List.of("9.50", "-0", "1E+400", "123456789012345678901234567890", "true")) {
+            long version = http.put(table + "/rows/007", "{'name':null,'price':" + number + "}")
+                    .version();
+            assertHas(
+                    http.get(table + "/rows/007?min_version=" + version).ok(),
+                    "{'row':{'sku':'007','name':'','price':'" + number + "'}}");
+        }
+    }
+
+    @Test
+    void keyMayHoldAnyCharacter() {
+        for (String key : List.of(
+                "..", ".", "a/b", "a+b", "a b", "100%", "%2F", "?#&;", "\"\\\n\0", "é😀\uFFFD", "é".repeat(1024))) {
+            String path = table + "/rows/"
+                    + URLEncoder.encode(key, UTF_8).replace("+", "%20").replace("%2B", "+");
+            long version = http.put(path, "{}").version();
+            assertThat(http.get(path + "?min_version=" + version)
+                            .ok()
+                            .at("/row/sku")
+                            .asString())
+                    .isEqualTo(key);
+        }
+        http.put(table + "/rows/%FF", "{}").fails(400, "invalid_request");
+        http.put(table + "/rows/", "{}").fails(400, "invalid_request");
+        http.put(table + "/rows/a/b", "{}").fails(404, "not_found");
+    }
+
+    @Test
+    void conditionGuardsAnEdit() {
+        String row = table + "/rows/a";
+        String etag = http.get(row).header("ETag");
+        long version = http.put(table + "/rows/b", "{}").version();
+        assertThat(http.get(row + "?min_version=" + version).header("ETag")).isEqualTo(etag);
+        http.with("If-Match", "\"other\", " + etag).patch(row, "{'price':5}").ok();
+        http.with("If-Match", etag).delete(row).fails(412, "row_changed");
+        http.with("If-None-Match", "*").put(row, "{}").fails(412, "row_changed");
+        http.with("If-None-Match", "*").put(table + "/rows/new", "{}").ok();
+        http.with("If-Match", etag).post(table + "/replace", PRICES).fails(400, "unknown_option");
+    }
+
+    @Test
+    void retryGetsTheSameOutcomeFromAnyNodeEvenAfterADrop() {
+        String row = table + "/rows/a";
+        long version = http.with("Idempotency-Key", "one")
+                .put(row, "{'name':'A','price':5}")
+                .version();
+        http.with("Idempotency-Key", "two").patch(row + "x", "{}").fails(404, "row_not_found");
+        http.put(row + "x", "{}").ok();
+        http.with("Idempotency-Key", "two").patch(row + "x", "{}").fails(404, "row_not_found");
+        http.delete(table).ok();
+        Http retry = via("serve-2").with("Idempotency-Key", "one");
+        assertThat(retry.put(row, "{'price':'5', 'name':'A'}").version()).isEqualTo(version);
+        retry.put(row, "{'price':6}").fails(422, "idempotency_key_reused");
+        http.with("Idempotency-Key", "k".repeat(256)).put(row, "{}").fails(400, "invalid_request");
+    }
+}

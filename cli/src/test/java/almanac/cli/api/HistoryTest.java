@@ -1,0 +1,76 @@
+package almanac.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class HistoryTest extends ApiContract {
+    @BeforeEach
+    void makeThreeVersions() {
+        replace("", PRICES).ok();
+        http.patch(table + "/rows/a", "{'name':'=1+1','price':-1.5}").ok();
+        http.delete(table + "/rows/b").ok();
+    }
+
+    @Test
+    void commitsAreListedNewestFirst() {
+        List<JsonNode> commits = http.all(table + "/history?limit=2", "commits");
+        assertThat(column(commits, "kind")).containsExactly("edit", "edit", "replace");
+        String token = http.get("/v1/whoami").ok().required("token").asString();
+        assertHas(commits.getFirst(), "{'version':3,'inserts':0,'deletes':1,'upload':null,'token':'" + token + "'}");
+        assertThat(Instant.parse(commits.getLast().required("time").asString())).isAfter(Instant.EPOCH);
+        http.get(table + "/history?cursor=nonsense").fails(400, "invalid_request");
+    }
+
+    @Test
+    void changesComeInOrderAndCanBeAwaited() throws IOException {
+        List<JsonNode> changes = http.all(table + "/changes?after=0&limit=1", "changes");
+        assertThat(column(changes, "op")).containsExactly("replace", "put", "delete");
+        assertHas(changes.get(1), "{'version':2,'key':'a','row':{'sku':'a','name':'=1+1','price':'-1.5'}}");
+        try (Wire poll = Wire.request(http, "GET " + table + "/changes?after=3&wait_ms=30000")) {
+            http.delete(table + "/rows/c").ok();
+            assertHas(poll.reply().ok(), "{'changes':[{'version':4,'op':'delete','key':'c','row':null}],'version':4}");
+        }
+    }
+
+    @Test
+    void allPagesOfRowsAreOfOneVersion() {
+        JsonNode first = http.get(table + "/rows?limit=1").ok();
+        assertHas(first, "{'version':3,'key':'sku','columns':['sku','name','price']}");
+        replace("overwrite_edits=true", "sku,name,price\nz,Zest,9\n").ok();
+        JsonNode second = http.get(
+                        table + "/rows?cursor=" + first.required("next_cursor").asString())
+                .ok();
+        assertHas(second, "{'version':3,'next_cursor':null}");
+        assertThat(column(List.of(first.at("/rows/0"), second.at("/rows/0")), "sku"))
+                .containsExactlyInAnyOrder("a", "c");
+    }
+
+    @Test
+    void exportNamesItsVersionAndCanMakeFormulasInert() {
+        Http.Reply old = http.get(table + "/export?version=1");
+        assertThat(old.header("Almanac-Version")).isEqualTo("1");
+        assertThat(old.header("Content-Disposition")).contains("\"prices.v1.csv\"");
+        assertThat(old.text().lines())
+                .containsExactlyInAnyOrderElementsOf(PRICES.lines().toList());
+        assertThat(rows()).contains("a,=1+1,-1.5");
+        assertThat(http.get(table + "/export?spreadsheet=true").text()).contains("a,'=1+1,-1.5");
+        http.get(table + "/export?version=9").fails(404, "version_not_found");
+    }
+
+    @Test
+    void restoreBringsBackAVersionEvenOfADroppedTable() {
+        http.post(table + "/restore?base=2", "{'version':1}").fails(409, "conflict");
+        http.post(table + "/restore", "{'version':1,'base':2,'on_conflict':'rebase'}")
+                .ok();
+        assertThat(rows()).containsExactly("a,Apple,1", "c,Corn,3");
+        http.delete(table).ok();
+        assertThat(http.post(table + "/restore", "{'version':1}").version()).isEqualTo(6);
+        assertThat(rows()).containsExactly("a,Apple,1", "b,Bean,2", "c,Corn,3");
+    }
+}

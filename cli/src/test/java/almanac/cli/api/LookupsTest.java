@@ -1,0 +1,80 @@
+package almanac.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.server.config.NodeConfig;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class LookupsTest extends ApiContract {
+    @BeforeEach
+    void makeTable() {
+        replace("", PRICES).ok();
+    }
+
+    @Test
+    void replyIsLabelledWhetherOrNotThereIsARow() {
+        JsonNode found = http.get(table + "/rows/a?min_version=1").ok();
+        assertHas(found, "{'version':1,'copy':'serve-1','row':{'sku':'a','name':'Apple','price':'1'}}");
+        Http.Reply missing = http.get(table + "/rows/z");
+        missing.fails(404, "row_not_found");
+        assertHas(missing.json(), "{'version':1,'copy':'serve-1'}");
+        assertThat(List.of(found, missing.json()))
+                .allMatch(reply -> reply.required("stale").isBoolean());
+        http.get(table + "x/rows/a").fails(404, "table_not_found");
+    }
+
+    @Test
+    void everyNodeAnswersInTheOrderOfTheKeys() {
+        for (NodeConfig node : cluster.config().nodes()) {
+            JsonNode reply = via(node.id())
+                    .post(table + "/lookup", "{'keys':['c','z','','a'],'min_version':1}")
+                    .ok();
+            assertHas(
+                    reply,
+                    "{'rows':[{'sku':'c','name':'Corn','price':'3'},null,null,{'sku':'a','name':'Apple','price':'1'}]}");
+        }
+    }
+
+    @Test
+    void copyShortOfTheVersionSaysWhereItIs() {
+        Http.Reply reply = http.get(table + "/rows/a?min_version=9&wait_ms=0");
+        assertHas(reply.fails(503, "version_not_reached"), "{'version':1}");
+        assertHas(reply.json(), "{'version':1}");
+        assertThat(reply.header("Retry-After")).isEqualTo("1");
+    }
+
+    @Test
+    void eachLookupOfABatchHasItsOwnOutcome() {
+        String lookup = "{'tenant':'%s','table':'%s','keys':['b'],'min_version':%d,'wait_ms':0}";
+        String lookups = String.join(
+                ",",
+                lookup.formatted(tenantName, "absent", 0),
+                lookup.formatted(tenantName, "prices", 0),
+                lookup.formatted("another", "prices", 0),
+                lookup.formatted(tenantName, "prices", 9));
+        http.get(table + "/rows/b?min_version=1").ok();
+        JsonNode results =
+                http.post("/v1/lookup", "{'lookups':[" + lookups + "]}").ok().required("results");
+        assertThat(results.valueStream().map(result -> result.at("/error/code").asString("")))
+                .containsExactly("table_not_found", "", "forbidden", "version_not_reached");
+        assertHas(results.get(1), "{'version':1,'rows':[{'sku':'b','name':'Bean','price':'2'}]}");
+    }
+
+    @Test
+    void placementShowsOnlyWhatTheTokenMayRead() {
+        admin.put(tenant + "x", "").ok();
+        admin.post(tenant + "x/tables/other/replace", PRICES).ok();
+        JsonNode placement = http.get("/v1/placement").ok();
+        assertThat(placement.required("tables").propertyNames()).containsExactly(tenantName + "/prices");
+        assertThat(placement.at("/nodes/0/resp_port").asInt())
+                .isEqualTo(cluster.config().node("serve-1").respPort());
+        assertThat(admin.get("/v1/placement?table=" + tenantName + "/prices")
+                        .ok()
+                        .required("tables"))
+                .hasSize(1);
+        http.get("/v1/placement?table=" + tenantName + "x/other").fails(403, "forbidden");
+    }
+}

@@ -1,0 +1,122 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.RedisProtocol;
+import redis.clients.jedis.util.SafeEncoder;
+import tools.jackson.databind.JsonNode;
+
+class RespTest extends ApiContract {
+    private String prices;
+
+    @BeforeEach
+    void makeTable() {
+        replace("", PRICES).ok();
+        prices = tenantName + "/prices";
+    }
+
+    @Test
+    void stockClientConnectsAndLooksUpInBothProtocols() {
+        NodeConfig node = cluster.config().node("serve-1");
+        for (RedisProtocol protocol : RedisProtocol.values()) {
+            DefaultJedisClientConfig config = DefaultJedisClientConfig.builder()
+                    .protocol(protocol)
+                    .password(http.token())
+                    .clientName("test")
+                    .timeoutMillis(60_000)
+                    .build();
+            try (Jedis jedis = new Jedis(new HostAndPort(node.host(), node.respPort()), config)) {
+                assertThat(jedis.ping()).isEqualTo("PONG");
+                Object reply = jedis.sendCommand(() -> "lookup".getBytes(UTF_8), prices, "1", "b", "z");
+                assertThat(SafeEncoder.encodeObject(reply).toString())
+                        .matches("\\[1, [01], \\[sku, name, price], \\[b, Bean, 2], null]");
+            }
+        }
+    }
+
+    @Test
+    void repliesKeepTheirOrderBehindACommandThatWaits() throws IOException {
+        try (Wire wire = connect("serve-1")) {
+            StringBuilder commands = new StringBuilder("WAITMS 20\r\n");
+            for (int round = 0; round < 600; round++) {
+                commands.append("LOOKUP %s 9 a\r\nECHO %d\r\n".formatted(prices, round));
+            }
+            wire.send("AUTH " + http.token() + "\r\n" + commands + "QUIT\r\nPING\r\n");
+            assertThat(List.of(wire.line(), wire.line())).containsOnly("+OK");
+            for (int round = 0; round < 600; round++) {
+                assertThat(wire.line()).startsWith("-VERSION_NOT_REACHED ");
+                assertThat(wire.line()).startsWith("$");
+                assertThat(wire.line()).isEqualTo(Integer.toString(round));
+            }
+            assertThat(wire.rest()).isEqualTo("+OK\r\n");
+        }
+    }
+
+    @Test
+    void nodeWithoutACopyForwards() throws IOException {
+        http.patch(table, "{'copies':1}").ok();
+        for (String node : List.of("serve-1", "serve-2")) {
+            try (Wire wire = connect(node)) {
+                wire.send("AUTH default %s\r\nLOOKUP %s 1 c\r\nQUIT\r\n".formatted(http.token(), prices));
+                assertThat(wire.rest()).endsWith("*3\r\n$1\r\nc\r\n$4\r\nCorn\r\n$1\r\n3\r\n+OK\r\n");
+            }
+        }
+    }
+
+    @Test
+    void errorsHaveTheirCodesAndRevokingEndsAnOpenConnectionsRights() throws IOException {
+        JsonNode issued = admin.post(tenant + "/tokens", "{'access':'read'}").ok();
+        String lookup = "LOOKUP " + prices + " 0 a\r\n";
+        try (Wire wire = connect("serve-1")) {
+            assertThat(wire.send(lookup).line()).startsWith("-UNAUTHORIZED ");
+            assertThat(wire.send("AUTH wrong\r\n").line()).startsWith("-UNAUTHORIZED ");
+            assertThat(wire.send("AUTH " + issued.required("token").asString() + "\r\n")
+                            .line())
+                    .isEqualTo("+OK");
+            assertThat(wire.send("LOOKUP another/prices 0 a\r\n").line()).startsWith("-FORBIDDEN ");
+            assertThat(wire.send("LOOKUP " + prices + "x 0 a\r\n").line()).startsWith("-TABLE_NOT_FOUND ");
+            assertThat(wire.send("LOOKUP " + prices + " -1 a\r\n").line()).startsWith("-INVALID_REQUEST ");
+            assertThat(wire.send("LOOKUP " + prices + " 0" + " k".repeat(10_001) + "\r\n")
+                            .line())
+                    .startsWith("-TOO_LARGE ");
+            assertThat(wire.send("*1\r\n$6\r\nA\r\n+OK\r\n").line()).contains("A  +OK");
+            admin.delete(tenant + "/tokens/" + issued.required("id").asString()).ok();
+            assertThat(wire.send(lookup).line()).startsWith("-UNAUTHORIZED ");
+        }
+    }
+
+    @Test
+    void hugeLengthOrEndlessLineEndsTheConnectionWithAnError() throws IOException {
+        for (String start : List.of("*2147483647\r\n", "*1\r\n$99999999999999999999", "x".repeat(1 << 20))) {
+            try (Wire wire = connect("serve-1")) {
+                assertThat(wire.send(start).rest()).startsWith("-TOO_LARGE ").hasLineCount(1);
+            }
+        }
+    }
+
+    @Test
+    void clientThatReadsLateStillGetsEveryReply() throws IOException {
+        String value = "v".repeat(500_000);
+        long version = http.put(table + "/rows/big", "{'name':'" + value + "'}").version();
+        try (Wire wire = connect("serve-1")) {
+            String lookups = "LOOKUP %s %d big\r\n".formatted(prices, version).repeat(60);
+            wire.send("AUTH " + http.token() + "\r\n" + lookups + "QUIT\r\n");
+            http.get(table + "/rows/a").ok();
+            assertThat(wire.rest().lines().filter(value::equals).count()).isEqualTo(60);
+        }
+    }
+
+    private Wire connect(String id) throws IOException {
+        NodeConfig node = cluster.config().node(id);
+        return new Wire(node.host(), node.respPort());
+    }
+}

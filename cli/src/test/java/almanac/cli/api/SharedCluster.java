@@ -1,0 +1,77 @@
+package almanac.cli.api;
+
+import almanac.cli.cluster.Layout;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.server.config.ClusterConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** One cluster of real processes for all of this package's tests. Each test works in a tenant of its own. */
+final class SharedCluster implements AutoCloseable {
+    static final int STALL_SECONDS = 4;
+
+    final LocalCluster nodes;
+
+    /** Starts the cluster for the first test that asks, and has JUnit close it after the last. */
+    static final class Resolver implements ParameterResolver {
+        @Override
+        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+            return parameter.getParameter().getType() == SharedCluster.class;
+        }
+
+        @Override
+        public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+            return context.getRoot()
+                    .getStore(ExtensionContext.Namespace.GLOBAL)
+                    .computeIfAbsent(SharedCluster.class, _ -> new SharedCluster(), SharedCluster.class)
+                    .running();
+        }
+    }
+
+    private SharedCluster() {
+        Map<String, String> settings = Map.of("stall_seconds", Integer.toString(STALL_SECONDS));
+        try {
+            nodes = LocalCluster.create(
+                    Files.createTempDirectory("almanac-api").resolve("cluster"),
+                    new Layout(Ports.findFree(), 2, 1, 1, 1, settings, null));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private SharedCluster running() {
+        try {
+            nodes.up();
+            return this;
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    ClusterConfig config() {
+        return nodes.config();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            nodes.killAll();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+        try (Stream<Path> files = Files.walk(config().folder().getParent())) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class UploadsTest extends ApiContract {
+    private static final String DEARER = "sku,name,price\na,Apple,1\nb,Bean,20\nc,Corn,30\n";
+
+    @Test
+    void replaceMakesTheTableAndARetryGetsTheSameReply() throws IOException {
+        Http keyed = http.with("Idempotency-Key", "nightly");
+        JsonNode first = keyed.post(table + "/replace", PRICES).ok();
+        assertHas(
+                first,
+                "{'version':1,'base':0,'created':true,'rows':3,'rebased_edits':0,'kept_edits':0,'overwritten_edits':0}");
+        Http zipped = via("build-1").with("Idempotency-Key", "nightly").with("Content-Encoding", "gzip");
+        assertThat(zipped.send("POST", table + "/replace", gzip(PRICES.getBytes(UTF_8), 1))
+                        .ok())
+                .isEqualTo(first);
+        keyed.post(table + "/replace", DEARER).fails(422, "idempotency_key_reused");
+    }
+
+    @Test
+    void largeFileOfUnknownLengthPassesThroughAnotherNodeBothWays() {
+        String csv = manyRows(100_000);
+        HttpRequest.BodyPublisher chunked =
+                HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(csv.getBytes(UTF_8)));
+        // A new client's first request offers to upgrade to HTTP/2.
+        try (HttpClient fresh = HttpClient.newHttpClient()) {
+            assertHas(http.send(fresh, "POST", table + "/replace", chunked).ok(), "{'rows':100000}");
+        }
+        assertThat(rows().equals(csv.lines().skip(1).sorted().toList())).isTrue();
+    }
+
+    @Test
+    void partsAreResentListedAndCommitted() {
+        String upload = open("");
+        http.put(upload + "/parts/2", "sku,price\nb,0\n").ok();
+        http.post(upload + "/commit", "{'parts':2}").fails(400, "missing_part");
+        http.put(upload + "/parts/1", "sku,price\na,1\n").ok();
+        http.put(upload + "/parts/2", "PRICE,sku\n2,b\n").ok();
+        assertHas(
+                http.put(upload + "/parts/3", "sku,price\nc,3\nd\n").fails(400, "invalid_csv"), "{'line':3,'part':3}");
+        http.put(upload + "/parts/0", PRICES).fails(400, "invalid_request");
+        assertHas(
+                http.get(upload).ok(), "{'state':'open','base':0,'parts':[1,2],'progress':{'files_done':0,'files':0}}");
+        assertThat(http.post(upload + "/commit?wait=false", "{'parts':2}").status())
+                .isEqualTo(202);
+        JsonNode result = http.post(upload + "/commit", "{'parts':2}").ok();
+        assertHas(http.get(upload).ok(), "{'state':'committed','result':" + result + "}");
+        http.delete(upload).fails(409, "upload_closed");
+        assertThat(rows()).containsExactly("a,1", "b,2");
+    }
+
+    @Test
+    void abortedUploadTakesNoMore() {
+        String upload = open("");
+        assertHas(http.delete(upload).ok(), "{'state':'aborted'}");
+        http.put(upload + "/parts/1", PRICES).fails(409, "upload_closed");
+        assertHas(http.get(upload).ok(), "{'state':'aborted'}");
+        http.get(table + "/uploads/nonsense").fails(404, "upload_not_found");
+    }
+
+    @Test
+    void editsAreRebasedKeptOrOverwrittenAndListed() {
+        replace("", PRICES).ok();
+        http.patch(table + "/rows/a", "{'price':11}").ok();
+        http.patch(table + "/rows/b", "{'price':12}").ok();
+        String upload = open("");
+        http.patch(table + "/rows/c", "{'name':'Maize'}").ok();
+        assertHas(
+                finish(upload, DEARER).ok(),
+                "{'base':3,'version':5,'rebased_edits':1,'kept_edits':1,'overwritten_edits':1}");
+        assertThat(rows()).containsExactly("a,Apple,11", "b,Bean,20", "c,Maize,30");
+        assertThat(http.all(upload + "/edits?limit=1", "edits"))
+                .map(edit -> String.join(
+                        " ",
+                        edit.at("/kind").asString(),
+                        edit.at("/key").asString(),
+                        edit.at("/after/price").asString()))
+                .containsExactlyInAnyOrder("kept a 11", "overwritten b 20", "rebased c 30");
+        http.put(table + "/rows/d", "{}").ok();
+        http.post(upload + "/undo", "").ok();
+        assertThat(rows()).containsExactly("a,Apple,11", "b,Bean,12", "c,Maize,3", "d,,");
+    }
+
+    @Test
+    void baseAndOnConflictDecideWhatEditsDo() {
+        replace("", PRICES).ok();
+        http.delete(table + "/rows/a").ok();
+        replace("base=1", DEARER).fails(409, "conflict");
+        replace("base=9", DEARER).fails(400, "invalid_base");
+        assertHas(replace("base=1&on_conflict=rebase", DEARER).ok(), "{'version':3,'rebased_edits':1}");
+        assertHas(replace("overwrite_edits=true", DEARER).ok(), "{'version':4,'overwritten_edits':1}");
+        String refusing = open("on_conflict=refuse");
+        String overtaken = open("");
+        http.delete(table + "/rows/b").ok();
+        finish(refusing, PRICES).fails(409, "conflict");
+        assertThat(http.get(refusing).ok().at("/error/code").asString()).isEqualTo("conflict");
+        replace("base=5", DEARER).ok();
+        finish(overtaken, PRICES).fails(409, "conflict");
+        assertThat(rows()).containsExactly("a,Apple,1", "b,Bean,20", "c,Corn,30");
+    }
+
+    @Test
+    void guardsHoldUntilAnOptionLiftsThem() {
+        replace("create=false", PRICES).fails(404, "table_not_found");
+        String twice = "name,sku\nOne,a\nTwo,a\n";
+        replace("key=sku", twice).fails(400, "duplicate_key");
+        replace("key=sku&duplicates=first", twice).ok();
+        assertThat(rows()).containsExactly("One,a");
+        replace("duplicates=last", twice).ok();
+        assertThat(rows()).containsExactly("Two,a");
+        replace("", PRICES).fails(409, "schema_mismatch");
+        assertHas(replace("allow_schema_change=true", PRICES).ok(), "{'rows':3}");
+        replace("", "sku,name,price\n").fails(400, "empty_upload");
+        replace("allow_empty=yes", "sku,name,price\n").fails(400, "invalid_request");
+        replace("dryrun=true", PRICES).fails(400, "unknown_option");
+        replace("dry_run=true&dry_run=false", PRICES).fails(400, "invalid_request");
+        http.post(table + "/uploads", "{'dry_run':true}").fails(400, "unknown_option");
+        assertHas(replace("allow_empty=true", "sku,name,price\n").ok(), "{'rows':0,'version':4}");
+    }
+
+    @Test
+    void delimiterAndCharsetAreHonoured() {
+        http.send("POST", table + "/replace?delimiter=;&charset=iso-8859-1", "sku;a,b\né;1,5\n".getBytes(ISO_8859_1))
+                .ok();
+        assertThat(rows()).containsExactly("é,\"1,5\"");
+    }
+
+    @Test
+    void dryRunReportsAndCommitsNothing() {
+        replace("", PRICES).ok();
+        JsonNode preview = replace("dry_run=true", "sku,name,price\na,Apple,1\nb,Bean,9\nd,Date,4\n")
+                .ok();
+        assertHas(preview, "{'dry_run':true,'added':1,'changed':1,'removed':1}");
+        assertThat(column(preview.required("samples"), "key")).containsExactlyInAnyOrder("b", "c", "d");
+        assertThat(http.get(table).version()).isEqualTo(1);
+    }
+
+    @Test
+    void bodyIsInvitedOnlyOnceTheBaseIsRecorded() throws IOException {
+        replace("", PRICES).ok();
+        String[] headers = {"Expect: 100-continue", "Content-Length: " + DEARER.length()};
+        try (Wire wire = Wire.request(http, "POST " + table + "/replace", headers)) {
+            assertThat(wire.reply().status()).isEqualTo(100);
+            http.delete(table + "/rows/b").ok();
+            assertHas(wire.send(DEARER).reply().ok(), "{'base':1,'rebased_edits':1}");
+        }
+        try (Wire wire = Wire.request(http.as(token("read")), "POST " + table + "/replace", headers)) {
+            wire.reply().fails(403, "forbidden");
+        }
+    }
+
+    @Test
+    void earlyRefusalReachesAClientThatIsStillSending() {
+        String csv = manyRows(150_000);
+        for (Http node : List.of(http, via("build-1"))) {
+            node.post(table + "/replace?create=false", csv).fails(404, "table_not_found");
+            node.as("wrong").post(table + "/replace", csv).fails(401, "unauthorized");
+        }
+    }
+
+    @Test
+    void cutUploadChangesNothingAndItsRetryKeepsTheBase() throws IOException {
+        replace("", PRICES).ok();
+        String[] headers = {"Idempotency-Key: cut", "Expect: 100-continue", "Transfer-Encoding: chunked"};
+        try (Wire wire = Wire.request(http, "POST " + table + "/replace", headers)) {
+            assertThat(wire.reply().status()).isEqualTo(100);
+            wire.send("19\r\nsku,name,price\nz,Whole,1\n\r\n");
+        }
+        http.delete(table + "/rows/b").ok();
+        JsonNode retried = http.with("Idempotency-Key", "cut")
+                .post(table + "/replace", DEARER)
+                .ok();
+        assertHas(retried, "{'base':1,'version':3}");
+        assertThat(rows()).containsExactly("a,Apple,1", "c,Corn,30");
+    }
+
+    @Test
+    void deadBuilderFailsUploadsAndAbortsExportsWhileLookupsGoOn() throws IOException, InterruptedException {
+        replace("", manyRows(250_000)).ok();
+        try (Wire export = Wire.request(http, "GET " + table + "/export");
+                Wire upload = Wire.request(
+                        http, "POST " + table + "/replace", "Expect: 100-continue", "Content-Length: 99")) {
+            assertThat(export.reply().header("Transfer-Encoding")).isEqualTo("chunked");
+            assertThat(upload.reply().status()).isEqualTo(100);
+            cluster.nodes.kill("build-1");
+            upload.reply().fails(503, "unavailable");
+            assertThat(export.rest().endsWith("\r\n0\r\n\r\n"))
+                    .as("the export ended as if whole")
+                    .isFalse();
+        }
+        replace("", PRICES).fails(503, "unavailable");
+        http.get(table + "/rows/7").ok();
+    }
+
+    private String open(String options) {
+        return table + "/uploads/"
+                + http.post(table + "/uploads?" + options, "")
+                        .ok()
+                        .required("upload")
+                        .asString();
+    }
+
+    /** The first refusal, or the result. */
+    private Http.Reply finish(String upload, String csv) {
+        Http.Reply part = http.put(upload + "/parts/1", csv);
+        return part.status() == 200 ? http.post(upload + "/commit", "{'parts':1}") : part;
+    }
+}

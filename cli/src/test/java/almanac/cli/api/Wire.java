@@ -1,0 +1,73 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A bare connection, for what no well-behaved client would send. */
+final class Wire implements AutoCloseable {
+    private final Socket socket;
+    private final InputStream in;
+
+    Wire(String host, int port) throws IOException {
+        socket = new Socket(host, port);
+        socket.setSoTimeout(60_000);
+        in = new BufferedInputStream(socket.getInputStream());
+    }
+
+    /** Starts a request, and leaves its body to the caller. */
+    static Wire request(Http via, String line, String... headers) throws IOException {
+        Wire wire = new Wire(via.node().getHost(), via.node().getPort());
+        wire.send(line + " HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer " + via.token() + "\r\n");
+        for (String header : headers) {
+            wire.send(header + "\r\n");
+        }
+        return wire.send("\r\n");
+    }
+
+    Wire send(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+        return this;
+    }
+
+    String line() throws IOException {
+        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        for (int next = in.read(); next != '\n'; next = in.read()) {
+            assertThat(next)
+                    .as("the connection ended after " + line.toString(UTF_8))
+                    .isNotNegative();
+            line.write(next);
+        }
+        return line.toString(UTF_8).strip();
+    }
+
+    /** Reads an HTTP reply that has a length, or none. */
+    Http.Reply reply() throws IOException {
+        int status = Integer.parseInt(line().split(" ")[1]);
+        Map<String, List<String>> headers = new HashMap<>();
+        for (String header = line(); !header.isEmpty(); header = line()) {
+            headers.put(header.split(": ")[0], List.of(header.split(": ", 2)[1]));
+        }
+        java.net.http.HttpHeaders all = java.net.http.HttpHeaders.of(headers, (_, _) -> true);
+        int length = (int) all.firstValueAsLong("Content-Length").orElse(0);
+        return new Http.Reply(status, all, new String(in.readNBytes(length), UTF_8));
+    }
+
+    /** All that comes until the node closes the connection. */
+    String rest() throws IOException {
+        return new String(in.readAllBytes(), UTF_8);
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

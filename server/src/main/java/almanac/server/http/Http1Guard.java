@@ -1,0 +1,115 @@
+package almanac.server.http;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.impl.tcp.Http1xOrH2CHandler;
+import io.vertx.core.http.impl.tcp.TcpHttpServer;
+import io.vertx.core.internal.http.HttpServerInternal;
+import io.vertx.core.internal.net.NetSocketInternal;
+import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.impl.tcp.NetServerImpl;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Does two things for an HTTP/1 connection that Vert.x has no option for. It declines offers to upgrade to HTTP/2,
+ * which java.net.http makes by default: Vert.x reads the body of such a request without back-pressure. And it closes a
+ * connection whose client goes long without sending a whole request head, however its bytes trickle, or without reading
+ * its reply. One that waits for the node stays open.
+ */
+final class Http1Guard extends ChannelDuplexHandler {
+    private final ScheduledFuture<?> idleCheck;
+    private int unanswered;
+    private boolean used;
+    private long unsentBytes;
+
+    private Http1Guard(ChannelPipeline pipeline, long idleMillis) {
+        idleCheck = pipeline.channel()
+                .eventLoop()
+                .scheduleWithFixedDelay(() -> closeIfIdle(pipeline), idleMillis, idleMillis, TimeUnit.MILLISECONDS);
+        pipeline.channel().closeFuture().addListener(_ -> idleCheck.cancel(false));
+    }
+
+    /**
+     * Serves {@code server}'s handlers on the port that {@code options} names. Vert.x shows a connection only after its
+     * first request, too late for a guard, so a plain TCP server accepts it and hands it to the HTTP server's own set-up.
+     * That exists only once the HTTP server has listened, which it does for an instant on a spare port.
+     */
+    static Future<?> listen(Vertx vertx, HttpServer server, HttpServerOptions options, long idleMillis) {
+        return server.listen(0, "127.0.0.1").compose(_ -> {
+            TcpHttpServer unwrapped = (TcpHttpServer) ((HttpServerInternal) server).unwrap();
+            Handler<NetSocket> setUpHttp = ((NetServerImpl) unwrapped.tcpServer()).connectHandler();
+            return server.close()
+                    .compose(_ -> vertx.createNetServer(new NetServerOptions(options))
+                            .connectHandler(socket -> {
+                                ChannelPipeline pipeline = ((NetSocketInternal) socket)
+                                        .channelHandlerContext()
+                                        .pipeline();
+                                setUpHttp.handle(socket);
+                                new Http1Guard(pipeline, idleMillis).joinOnceProtocolIsKnown(pipeline);
+                            })
+                            .listen());
+        });
+    }
+
+    private void closeIfIdle(ChannelPipeline pipeline) {
+        long unsentNow = pipeline.channel().bytesBeforeWritable();
+        boolean unread = unsentNow > 0 && unsentNow == unsentBytes;
+        if (!used && (unanswered == 0 || unread)) {
+            // Past Vert.x's handler, whose close waits for the client to read.
+            pipeline.firstContext().close();
+        }
+        used = false;
+        unsentBytes = unsentNow;
+    }
+
+    private void joinOnceProtocolIsKnown(ChannelPipeline pipeline) {
+        // Vert.x's detector of the protocol passes bytes on only when it has put a decoder in place.
+        pipeline.addAfter(pipeline.context(Http1xOrH2CHandler.class).name(), null, new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object bytes) {
+                if (pipeline.get("httpEncoder") == null) {
+                    idleCheck.cancel(false);
+                } else {
+                    pipeline.addAfter("httpEncoder", null, Http1Guard.this);
+                }
+                pipeline.remove(this);
+                context.fireChannelRead(bytes);
+            }
+        });
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        used = true;
+        if (message instanceof HttpRequest request) {
+            request.headers().remove(HttpHeaderNames.UPGRADE);
+            unanswered++;
+        }
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        boolean interim =
+                message instanceof HttpResponse response && response.status().code() < 200;
+        if (message instanceof LastHttpContent && !interim) {
+            unanswered--;
+        }
+        used = true;
+        context.write(message, promise);
+    }
+}
