@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private static final long CATCH_UP_MILLIS = 3000;
     private static final long FEED_SILENCE_MILLIS = 3000;
+    /** While nothing listens or waits, the feed is read only this often, which spares the pointer service most of it. */
+    private static final long IDLE_PAUSE_MILLIS = 100;
+
     private static final int SWAP_ATTEMPTS = 3;
     private static final int UPDATE_ATTEMPTS = 20;
 
@@ -46,6 +49,8 @@ public final class Catalog {
     private final ConcurrentSkipListSet<String> keys = new ConcurrentSkipListSet<>();
     private final List<Consumer<String>> listeners = new ArrayList<>();
     private final Signal advanced = new Signal();
+    private final Signal wanted = new Signal();
+    private int waiting;
     private volatile long revision;
     private volatile boolean synced;
     private volatile long heardAtMillis;
@@ -59,6 +64,7 @@ public final class Catalog {
         Tasks.repeat(scheduler, "catalog feed", 50, () -> {
             while (true) {
                 apply(scheduler.await(store.changesAfter(revision)));
+                wanted.awaitUntil(scheduler, () -> waiting > 0 || !listeners.isEmpty(), IDLE_PAUSE_MILLIS);
             }
         });
         scheduler.start("first barrier", () -> {
@@ -132,15 +138,24 @@ public final class Catalog {
         synced = true;
     }
 
-    public void awaitRevision(long wanted) {
-        if (!advanced.awaitUntil(scheduler, () -> revision >= wanted, CATCH_UP_MILLIS)) {
+    public void awaitRevision(long least) {
+        if (!awaitUntil(() -> revision >= least, CATCH_UP_MILLIS)) {
             throw unavailable();
         }
     }
 
     /** Waits for a condition on the mirror, and returns whether it came to hold in time. */
     public boolean awaitUntil(BooleanSupplier condition, long millis) {
-        return advanced.awaitUntil(scheduler, condition, millis);
+        if (condition.getAsBoolean()) {
+            return true;
+        }
+        waiting++;
+        wanted.raise();
+        try {
+            return advanced.awaitUntil(scheduler, condition, millis);
+        } finally {
+            waiting--;
+        }
     }
 
     /**
