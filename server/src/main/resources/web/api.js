@@ -1,0 +1,169 @@
+// Requests to the HTTP API. A write keeps one idempotency key through all its attempts.
+
+import { confirm, toast } from "./dialogs.js";
+import { element, messageOf } from "./dom.js";
+import { guardAgainstLeaving, session } from "./session.js";
+import { pause } from "./timing.js";
+
+const READ_ATTEMPTS = 3;
+const WRITE_ATTEMPTS_BEFORE_ASKING = 10;
+const TIMEOUT_MILLIS = 30_000;
+
+/**
+ * @typedef {object} Call
+ * @property {Query} [query]
+ * @property {unknown} [body]
+ * @property {Record<string, string>} [headers]
+ * @property {AbortSignal} [signal] takes the place of the timeout, for a call that may rightly take long
+ */
+
+export class ApiError extends Error {
+  /**
+   * @param {number} status 0 if there was no reply
+   * @param {Problem} problem
+   */
+  constructor(status, problem) {
+    super(problem.message);
+    this.status = status;
+    this.problem = problem;
+  }
+
+  /**
+   * @param {number} status
+   * @param {string} body which a proxy may have written
+   */
+  static ofReply(status, body) {
+    try {
+      const { code, message, line } = JSON.parse(body).error;
+      return new ApiError(status, { code, message, line });
+    } catch {
+      const message = status === 0 ? "The cluster didn't answer." : `The cluster answered with status ${status}.`;
+      return new ApiError(status, { code: "no_answer", message });
+    }
+  }
+}
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ */
+export function hasCode(error, code) {
+  return error instanceof ApiError && error.problem.code === code;
+}
+
+/**
+ * Whether another attempt may fare better. Full disks don't clear in seconds.
+ * @param {unknown} error
+ */
+function isPassing(error) {
+  return (
+    error instanceof ApiError && ([0, 408, 429].includes(error.status) || (error.status >= 500 && error.status !== 507))
+  );
+}
+
+export function authorization() {
+  return { Authorization: `Bearer ${session.token}` };
+}
+
+/** `crypto.randomUUID` is missing on a page served over plain HTTP. */
+export function idempotencyKey() {
+  return { "Idempotency-Key": `web-${crypto.getRandomValues(new Uint32Array(4)).join("-")}` };
+}
+
+/**
+ * One attempt. It throws unless the reply is a success.
+ * @param {string} method
+ * @param {string} path
+ * @param {Call} call
+ */
+export async function request(method, path, { query = {}, body, headers, signal } = {}) {
+  const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null && value !== "");
+  const search = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`).join("&");
+  const response = await answered(
+    fetch(search ? `${path}?${search}` : path, {
+      method,
+      headers: { ...authorization(), ...(body !== undefined && { "Content-Type": "application/json" }), ...headers },
+      body: JSON.stringify(body),
+      signal: signal ?? AbortSignal.timeout(TIMEOUT_MILLIS),
+    }),
+  );
+  if (!response.ok) throw ApiError.ofReply(response.status, await answered(response.text()));
+  return response;
+}
+
+/**
+ * Turns a broken connection or a timeout into an error that is retried.
+ * @template Result
+ * @param {Promise<Result>} transfer
+ */
+function answered(transfer) {
+  return transfer.catch((error) => {
+    throw error.name === "AbortError" ? error : ApiError.ofReply(0, "");
+  });
+}
+
+/**
+ * @param {string} path
+ * @param {Call} call with a body, it is sent as a POST
+ * @returns {Promise<{reply: any, etag: string}>}
+ */
+export async function readTagged(path, call = {}) {
+  for (let attempts = 1; ; attempts++) {
+    try {
+      const response = await request(call.body ? "POST" : "GET", path, call);
+      return { reply: await answered(response.json()), etag: response.headers.get("ETag") ?? "" };
+    } catch (error) {
+      if (!isPassing(error) || attempts === READ_ATTEMPTS) throw error;
+      await pause(300 * attempts);
+    }
+  }
+}
+
+/**
+ * @param {string} path
+ * @param {Call} [call]
+ */
+export async function read(path, call) {
+  return (await readTagged(path, call)).reply;
+}
+
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {Call} call
+ * @returns {Promise<any>}
+ */
+export function write(method, path, call = {}) {
+  const keyed = { ...call, headers: { ...call.headers, ...idempotencyKey() } };
+  return persist(async () => answered((await request(method, path, keyed)).json()));
+}
+
+/**
+ * Repeats an attempt until its outcome is known, or the user gives up.
+ * @template Result
+ * @param {() => Promise<Result>} attempt
+ * @returns {Promise<Result>}
+ */
+export async function persist(attempt) {
+  for (let attempts = 1; ; attempts++) {
+    try {
+      return await guardAgainstLeaving(attempt());
+    } catch (error) {
+      if (!isPassing(error)) throw error;
+      if (attempts % WRITE_ATTEMPTS_BEFORE_ASKING === 0 && !(await wantsToGoOn(error))) {
+        throw new Error("It isn't known whether that was saved. The table's history will tell.");
+      }
+      if (attempts > 1) toast(`${messageOf(error)} Trying again…`);
+      await guardAgainstLeaving(pause(Math.min(4000, 150 * 2 ** attempts) * (1 + Math.random() / 2)));
+    }
+  }
+}
+
+/** @param {unknown} error */
+function wantsToGoOn(error) {
+  return confirm(
+    { title: "Still no outcome", accept: "Keep trying", decline: "Stop trying" },
+    element("p", {}, messageOf(error)),
+    element("p", {}, "Your change may or may not be saved. Trying again is safe: it can't be applied twice."),
+  );
+}

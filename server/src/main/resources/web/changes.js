@@ -1,0 +1,51 @@
+// Rows before and after a change, side by side in each cell.
+
+import { badge, element, plainTable, tableRow } from "./dom.js";
+import { brief, cellOf } from "./format.js";
+
+/**
+ * @param {RowChange[]} changes
+ * @param {HTMLElement[]} labels one for each change
+ */
+export function changesTable(changes, labels = changes.map(labelOf)) {
+  const names = new Set(
+    changes.flatMap(({ before, after }) => [...Object.keys(after ?? {}), ...Object.keys(before ?? {})]),
+  );
+  const rows = changes.flatMap(({ key, before, after }) =>
+    [before, after].flatMap((row) => (row ? [{ key, row }] : [])),
+  );
+  const keyColumn = [...names].find((name) => rows.every(({ key, row }) => cellOf(row, name) === key));
+  const columns = [...names].filter((name) => name !== keyColumn);
+  const lines = changes.map((change, index) =>
+    tableRow(
+      labels[index],
+      element("strong", {}, brief(change.key)),
+      ...columns.map((column) => cellChange(change, column)),
+    ),
+  );
+  return plainTable(["Change", keyColumn ?? "Key", ...columns], lines);
+}
+
+/** @param {RowChange} change */
+function labelOf({ before, after }) {
+  if (!before) return badge("added", "good");
+  return after ? badge("changed", "warn") : badge("removed", "bad");
+}
+
+/**
+ * @param {RowChange} change
+ * @param {string} column
+ */
+function cellChange({ before, after }, column) {
+  const was = before ? cellOf(before, column) : "";
+  const now = after ? cellOf(after, column) : "";
+  if (!before || was === now) return brief(now);
+  if (!after) return element("span", "muted", brief(was));
+  return element(
+    "span",
+    {},
+    was && element("del", {}, brief(was)),
+    was && now && " ",
+    now && element("ins", {}, brief(now)),
+  );
+}

@@ -1,0 +1,76 @@
+// The admin's view of the nodes and of the work in progress.
+
+import { read } from "./api.js";
+import { badge, element, errorNote, fill, plainTable, tableRow, tile } from "./dom.js";
+import { bytes, count, duration, number } from "./format.js";
+import { link } from "./table.js";
+import { poll } from "./timing.js";
+
+const REFRESH_MILLIS = 2000;
+const STALE_MILLIS = 5000;
+
+/** @param {AbortSignal} signal */
+export async function clusterPage(signal) {
+  const problem = element("div");
+  const body = element("div", "stack");
+  const refresh = async () => {
+    const status = await read("/v1/status");
+    const focused = body.querySelector("a:focus")?.getAttribute("href");
+    fill(body, ...sections(status));
+    [...body.querySelectorAll("a")].find((anchor) => anchor.getAttribute("href") === focused)?.focus();
+    fill(problem);
+  };
+  await refresh();
+  poll(() => refresh().catch((error) => fill(problem, errorNote(error))), REFRESH_MILLIS, signal);
+  return element("div", "stack", element("h1", { tabIndex: -1 }, "Cluster"), problem, body);
+}
+
+/** @param {ClusterStatus} status */
+function sections({ nodes, uploads, repair_backlog: backlog }) {
+  const ready = nodes.filter((node) => node.ready).length;
+  const lagMillis = Math.max(0, ...nodes.map((node) => node.serve?.lag_ms ?? 0));
+  const tableLink = (/** @type {string} */ name) => element("a", { href: link(...name.split("/")) }, name);
+  const uploading = uploads.map(({ table, state, builder, base }) =>
+    tableRow(tableLink(table), badge(state, "info"), builder, `${base}`),
+  );
+  const catchingUp = nodes.flatMap(({ id, serve }) =>
+    (serve?.workflows ?? []).map(({ table, version, latest, step }) =>
+      tableRow(tableLink(table), id, `${version} of ${latest}`, step),
+    ),
+  );
+  return [
+    element(
+      "div",
+      "tiles",
+      tile(`${ready} of ${nodes.length}`, "nodes ready", ready < nodes.length ? "bad" : "good"),
+      tile(duration(lagMillis), "worst lag", lagMillis >= STALE_MILLIS ? "bad" : ""),
+      tile(number(uploads.length), "uploads running"),
+      tile(number(backlog), "objects to repair", backlog > 0 ? "warn" : ""),
+    ),
+    plainTable(["Node", "State", "Roles", "Work", "Free disk", "Safe to stop", "Address"], nodes.map(nodeLine)),
+    uploading.length > 0 && element("h2", {}, "Uploads"),
+    uploading.length > 0 && plainTable(["Table", "State", "Builder", "Base"], uploading),
+    catchingUp.length > 0 && element("h2", {}, "Copies catching up"),
+    catchingUp.length > 0 && plainTable(["Table", "Node", "Version", "Step"], catchingUp),
+  ];
+}
+
+/** @param {NodeStatus} node */
+function nodeLine({ id, up, ready, roles, url, safe_to_stop: safe, free_bytes: free, serve, commit, build, store }) {
+  const work = [
+    serve && `${count(serve.copies, "copy", "copies")}, lag ${duration(serve.lag_ms)}`,
+    commit && `${count(commit.compaction_debt_runs, "run")} to compact`,
+    build && count(build.running_uploads, "upload"),
+    store && `${count(store.repair_backlog ?? 0, "object")} to repair`,
+  ];
+  const running = ready ? badge("ready", "good") : badge("catching up", "warn");
+  return tableRow(
+    element("strong", {}, id),
+    up ? running : badge("down", "bad"),
+    roles.join(", "),
+    work.filter(Boolean).join(" · "),
+    free !== undefined && bytes(free),
+    up && (safe ? "yes" : badge("no", "warn")),
+    element("code", {}, url),
+  );
+}

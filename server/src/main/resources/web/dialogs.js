@@ -1,0 +1,104 @@
+// Modal dialogs and toasts.
+
+import { button, element, errorNote, fill, form, messageOf } from "./dom.js";
+
+const TOAST_MILLIS = 8000;
+
+export const toasts = element("div", { className: "toasts", role: "status" });
+
+let toastTimer = 0;
+
+/**
+ * @param {string} title
+ * @param {...Content} content
+ */
+export function openDialog(title, ...content) {
+  const dialog = element("dialog", { ariaLabel: title }, element("h2", {}, title), ...content);
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+/**
+ * @param {string} title
+ * @param {...Content} content
+ */
+export function inform(title, ...content) {
+  const close = button("Close", () => dialog.close(), { autofocus: true });
+  const dialog = openDialog(title, ...content, element("div", "actions end", close));
+}
+
+/**
+ * @typedef {object} Question
+ * @property {string} title
+ * @property {string} accept
+ * @property {string} [decline]
+ * @property {boolean} [danger]
+ * @property {boolean} [unasked] it may open under the user's typing, so Enter must not accept it
+ * @property {() => Promise<unknown>} [action] runs on accepting; if it fails, the dialog stays and shows why
+ */
+
+/**
+ * @param {Question} question
+ * @param {...Content} content
+ * @returns {Promise<boolean>} whether it was accepted
+ */
+export function confirm({ title, accept, decline = "Cancel", danger, unasked, action }, ...content) {
+  const problem = element("div");
+  const yes = element("button", danger ? "danger" : "primary", accept);
+  const no = button(decline, () => dialog.close());
+  const submit = async () => {
+    yes.disabled = no.disabled = true;
+    yes.ariaBusy = "true";
+    try {
+      await action?.();
+      dialog.close("accepted");
+    } catch (error) {
+      if (!dialog.open) toastError(error);
+      fill(problem, errorNote(error));
+      yes.disabled = no.disabled = false;
+      yes.ariaBusy = null;
+      focusFirst();
+    }
+  };
+  const dialog = openDialog(title, form(submit, "stack", ...content, problem, element("div", "actions end", no, yes)));
+  const focusFirst = () => (dialog.querySelector("input") ?? (unasked ? no : yes)).focus();
+  focusFirst();
+  dialog.oncancel = (event) => {
+    if (yes.disabled) event.preventDefault();
+  };
+  return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "accepted")));
+}
+
+/**
+ * Takes the place of the last toast.
+ * @param {string} text
+ * @param {() => unknown} [undo]
+ */
+export function toast(text, undo) {
+  const takeBack = () => {
+    shown.remove();
+    undo?.();
+  };
+  const shown = element(
+    "div",
+    "toast",
+    element("span", {}, text),
+    undo && button("Undo", takeBack, { ariaKeyShortcuts: "z" }),
+  );
+  toasts.querySelector(".toast:not(.bad)")?.remove();
+  toasts.append(shown);
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => shown.remove(), TOAST_MILLIS);
+}
+
+/**
+ * Stays until it is dismissed, or another failure takes its place.
+ * @param {unknown} error
+ */
+export function toastError(error) {
+  const dismiss = button("Dismiss", () => shown.remove(), { ariaKeyShortcuts: "Escape" });
+  const shown = element("div", "toast bad", element("span", {}, messageOf(error)), dismiss);
+  fill(toasts, shown);
+}

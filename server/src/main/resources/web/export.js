@@ -1,0 +1,99 @@
+// Downloads a version as CSV. The request needs the token in a header, so a plain link can't do it.
+
+import { request } from "./api.js";
+import { confirm, openDialog, toast } from "./dialogs.js";
+import { button, choice, element, messageOf } from "./dom.js";
+import { bytes } from "./format.js";
+import { guardAgainstLeaving } from "./session.js";
+
+/** From this many cells on, the file goes straight to disk, at the price of a "Save as" dialog. */
+const STREAMED_CELLS = 500_000;
+const BLOB_LIFETIME_MILLIS = 60_000;
+
+/** @typedef {import("./table.js").Table} Table */
+
+/**
+ * @param {Table} table
+ * @param {number} version
+ */
+export async function offerExport(table, version) {
+  const exact = element("input", { type: "radio", name: "form", checked: true });
+  const spreadsheet = element("input", { type: "radio", name: "form" });
+  const { description } = table;
+  const large = !description || description.rows * description.columns.length >= STREAMED_CELLS;
+  const accepted = await confirm(
+    { title: `Export version ${version}`, accept: "Download" },
+    choice(exact, "Exact CSV", "Every cell as it is stored. It uploads back unchanged."),
+    choice(
+      spreadsheet,
+      "For a spreadsheet",
+      "A cell that would run as a formula gets an apostrophe in front, which stays if you upload the file.",
+    ),
+    large &&
+      !window.showSaveFilePicker &&
+      element(
+        "p",
+        "note warn",
+        "This browser gathers the whole file before saving it. For gigabytes, use almanac export.",
+      ),
+  );
+  if (!accepted) return;
+  try {
+    await guardAgainstLeaving(download(table, version, spreadsheet.checked, large));
+  } catch (error) {
+    const cancelled = error instanceof DOMException && error.name === "AbortError";
+    if (!cancelled) throw new Error(`The export failed, and no rows were saved. ${messageOf(error)}`);
+  }
+}
+
+/**
+ * @param {Table} table
+ * @param {number} version
+ * @param {boolean} spreadsheet
+ * @param {boolean} large
+ */
+async function download(table, version, spreadsheet, large) {
+  const name = `${table.name}.v${version}.csv`;
+  const target = large ? await window.showSaveFilePicker?.({ suggestedName: name }) : undefined;
+  const cancel = new AbortController();
+  const received = element("p", "muted", "Starting…");
+  const actions = element(
+    "div",
+    "actions end",
+    button("Cancel", () => dialog.close()),
+  );
+  const dialog = openDialog(`Exporting ${name}`, element("progress", { ariaLabel: "Export" }), received, actions);
+  dialog.onclose = () => cancel.abort();
+  try {
+    const response = await request("GET", `${table.path}/export`, {
+      query: { version, spreadsheet },
+      signal: cancel.signal,
+    });
+    let total = 0;
+    const counter = new TransformStream({
+      transform(chunk, next) {
+        total += chunk.length;
+        received.textContent = `${bytes(total)} so far`;
+        next.enqueue(chunk);
+      },
+    });
+    response.body?.pipeThrough(counter);
+    if (target) await counter.readable.pipeTo(await target.createWritable());
+    else save(await new Response(counter.readable).blob(), name);
+    toast(`Exported ${target?.name ?? name}, ${bytes(total)}`);
+  } catch (error) {
+    throw cancel.signal.reason ?? error;
+  } finally {
+    dialog.close();
+  }
+}
+
+/**
+ * @param {Blob} blob
+ * @param {string} name
+ */
+function save(blob, name) {
+  const href = URL.createObjectURL(new Blob([blob], { type: "text/csv" }));
+  element("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), BLOB_LIFETIME_MILLIS);
+}

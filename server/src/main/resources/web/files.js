@@ -1,0 +1,56 @@
+// The user's files. None is ever read whole: only its start is looked at.
+
+import { element } from "./dom.js";
+
+const EXCERPT_SEARCH_BYTES = 8 << 20;
+
+/**
+ * Takes a file dropped anywhere on the page.
+ * @param {(file: File) => unknown} take
+ * @param {string} invitation
+ * @param {AbortSignal} signal
+ */
+export function acceptDrops(take, invitation, signal) {
+  const cover = element("div", "drop-cover", invitation);
+  cover.ondragleave = () => cover.remove();
+  const invite = (/** @type {DragEvent} */ event) => {
+    if (event.dataTransfer?.types.includes("Files") && !cover.isConnected) document.body.append(cover);
+  };
+  const drop = (/** @type {DragEvent} */ event) => {
+    cover.remove();
+    const files = event.dataTransfer?.files ?? [];
+    if (files.length > 1) throw new Error("Drop one file at a time. The almanac command uploads several as one table.");
+    if (files.length === 1) take(files[0]);
+  };
+  addEventListener("dragenter", invite, { signal });
+  addEventListener("drop", async (event) => drop(event), { signal });
+}
+
+/**
+ * The version in an export's name, also once a browser has numbered it: `prices.v455 (1).csv`.
+ * @param {File} file
+ */
+export function exportedVersion(file) {
+  return /\.v(\d+)(?: ?\(\d+\))?\.csv(?:\.gz)?$/i.exec(file.name)?.[1];
+}
+
+/** @param {File} file */
+export async function kindOf(file) {
+  const start = [...new Uint8Array(await file.slice(0, 4).arrayBuffer())];
+  const startsWith = (/** @type {number[]} */ ...magic) => magic.every((byte, index) => start[index] === byte);
+  if (startsWith(0x1f, 0x8b)) return "gzip";
+  if (startsWith(0x50, 0x4b, 3, 4) || startsWith(0xd0, 0xcf, 0x11, 0xe0)) return "workbook";
+  return startsWith(0xff, 0xfe) || startsWith(0xfe, 0xff) ? "wide text" : "text";
+}
+
+/**
+ * A line's text, if it is near the start of a plain file.
+ * @param {File} file
+ * @param {number} line counted from 1
+ */
+export async function lineOf(file, line) {
+  if ((await kindOf(file)) !== "text") return undefined;
+  const lines = (await file.slice(0, EXCERPT_SEARCH_BYTES).text()).split(/\r\n|[\r\n]/, line + 1);
+  const mayBeCut = lines.length === line && file.size > EXCERPT_SEARCH_BYTES;
+  return mayBeCut ? undefined : lines[line - 1];
+}

@@ -1,0 +1,274 @@
+// The grid of rows: drawing, moving about, and editing a cell in place. It knows nothing of the API.
+
+import { button, element, fill } from "./dom.js";
+import { brief, cellOf } from "./format.js";
+
+const ROWS_PER_JUMP = 10;
+
+/**
+ * @typedef {import("./row-pages.js").Screen} Screen
+ *
+ * @typedef {object} GridActions
+ * @property {(key: string, seen: Row, column: string, value: string) => Promise<unknown>} save
+ * @property {(key: string, seen: Row) => unknown} remove
+ * @property {(column: string) => unknown} sort
+ */
+
+export class Grid {
+  #head = element("tr");
+  #body = element("tbody");
+  /** Where a row that is being added goes. */
+  draftArea = element("tbody");
+  view = element(
+    "table",
+    { className: "grid", role: "grid", ariaLabel: "Rows" },
+    element("thead", {}, this.#head),
+    this.draftArea,
+    this.#body,
+  );
+
+  #actions;
+  #writable;
+  /** @type {Screen} */
+  #screen = { version: 0, key: "", columns: [], rows: [], caption: "", hasNext: false, order: null };
+  /** @type {Screen | null} held back until the open editor closes */
+  #waiting = null;
+  #editing = false;
+  #row = 0;
+  #column = 0;
+  /** @type {Set<{key: string, column: string, value: string}>} typed, but not yet saved */
+  #unsaved = new Set();
+
+  /**
+   * @param {GridActions} actions
+   * @param {boolean} writable
+   */
+  constructor(actions, writable) {
+    this.#actions = actions;
+    this.#writable = writable;
+    this.#body.onkeydown = (event) => this.#onKey(event);
+    this.#body.ondblclick = () => this.#edit();
+    this.#body.addEventListener("focusin", ({ target }) => {
+      const cell = target instanceof Element && target.closest("td");
+      if (cell && cell.parentElement instanceof HTMLTableRowElement)
+        this.#select(cell.parentElement.sectionRowIndex, cell.cellIndex);
+    });
+  }
+
+  /** @param {Screen} screen */
+  show(screen) {
+    this.#waiting = this.#editing ? screen : null;
+    if (this.#editing) return;
+    const before = this.#screen;
+    const hadFocus = this.#body.contains(document.activeElement);
+    const selectedKey = before.rows[this.#row]?.[before.key];
+    const layoutOf = (/** @type {Screen} */ { key, columns, rows }) =>
+      JSON.stringify([key, columns, rows.map((row) => row[key])]);
+    const headOf = (/** @type {Screen} */ { key, columns, order }) => JSON.stringify([key, columns, order]);
+    this.#screen = screen;
+    if (headOf(before) !== headOf(screen)) this.#drawHead();
+    const rebuilt = layoutOf(before) !== layoutOf(screen);
+    if (rebuilt) fill(this.#body, ...screen.rows.map((_, index) => this.#emptyLine(index)));
+    this.#drawCells(!rebuilt);
+    if (!rebuilt) return;
+    const stayed = screen.rows.findIndex((row) => row[screen.key] === selectedKey);
+    this.#select(stayed >= 0 ? stayed : this.#row, this.#column);
+    if (hadFocus) this.#cell()?.focus({ preventScroll: true });
+  }
+
+  /** @param {string} [key] by default, the first row */
+  focus(key) {
+    this.#select(
+      this.#screen.rows.findIndex((row) => row[this.#screen.key] === key),
+      this.#column,
+    );
+    this.#cell()?.focus();
+  }
+
+  #drawHead() {
+    const { key, columns, order } = this.#screen;
+    const focused = [...this.#head.cells].findIndex((cell) => cell.contains(document.activeElement));
+    const headings = columns.map((column) => {
+      const sorted = order?.column === column && (order.descending ? "descending" : "ascending");
+      const label = order ? button(column, () => this.#actions.sort(column), { title: "Sort by this column" }) : column;
+      return element(
+        "th",
+        { scope: "col", ariaSort: sorted || null },
+        label,
+        column === key && element("small", {}, "key"),
+      );
+    });
+    fill(this.#head, ...headings, this.#writable && element("th", { className: "row-action", ariaLabel: "Delete" }));
+    headings[focused]?.querySelector("button")?.focus();
+  }
+
+  /** @param {number} index */
+  #emptyLine(index) {
+    const { key, columns, rows } = this.#screen;
+    const cells = columns.map((column) =>
+      element("td", { tabIndex: -1, role: "gridcell", className: column === key ? "key" : "" }),
+    );
+    const ariaLabel = `Delete ${brief(rows[index][key])}`;
+    const remove = button("×", () => this.#remove(index), { ariaLabel, title: "Delete this row", tabIndex: -1 });
+    return element("tr", {}, ...cells, this.#writable && element("td", "row-action", remove));
+  }
+
+  /** @param {boolean} markChanges */
+  #drawCells(markChanges) {
+    const { key, columns, rows } = this.#screen;
+    rows.forEach((_, index) => {
+      const row = this.#rowAt(index);
+      const unsaved = [...this.#unsaved].filter((edit) => edit.key === row[key]);
+      columns.forEach((column, position) => {
+        const cell = this.#body.rows[index].cells[position];
+        if (cell.classList.contains("editing")) return;
+        cell.classList.toggle(
+          "saving",
+          unsaved.some((edit) => edit.column === column),
+        );
+        const text = brief(cellOf(row, column));
+        if (cell.textContent === text) return;
+        cell.textContent = text;
+        if (markChanges) cell.animate({ backgroundColor: ["var(--flash)", "transparent"] }, 2000);
+      });
+    });
+  }
+
+  /**
+   * A row as the user sees it, with what they have typed.
+   * @param {number} index
+   * @returns {Row}
+   */
+  #rowAt(index) {
+    const row = this.#screen.rows[index];
+    const typed = [...this.#unsaved].filter((edit) => edit.key === row[this.#screen.key]);
+    return { ...row, ...Object.fromEntries(typed.map((edit) => [edit.column, edit.value])) };
+  }
+
+  /** @returns {HTMLTableCellElement | undefined} */
+  #cell() {
+    return this.#body.rows[this.#row]?.cells[this.#column];
+  }
+
+  /**
+   * Only the selected cell is a tab stop.
+   * @param {number} row
+   * @param {number} column
+   */
+  #select(row, column) {
+    this.#cell()?.setAttribute("tabindex", "-1");
+    this.#row = Math.max(0, Math.min(row, this.#screen.rows.length - 1));
+    this.#column = Math.max(0, Math.min(column, this.#screen.columns.length - 1));
+    this.#cell()?.setAttribute("tabindex", "0");
+  }
+
+  /**
+   * @param {number} rows
+   * @param {number} columns
+   */
+  #move(rows, columns) {
+    this.#select(this.#row + rows, this.#column + columns);
+    this.#cell()?.focus();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #onKey(event) {
+    if (event.target !== this.#cell() || event.altKey) return;
+    const far = event.ctrlKey || event.metaKey ? Infinity : 0;
+    /** @type {Record<string, (() => unknown) | undefined>} */
+    const effects = {
+      ArrowUp: () => this.#move(-1, 0),
+      ArrowDown: () => this.#move(1, 0),
+      ArrowLeft: () => this.#move(0, -1),
+      ArrowRight: () => this.#move(0, 1),
+      PageUp: () => this.#move(-ROWS_PER_JUMP, 0),
+      PageDown: () => this.#move(ROWS_PER_JUMP, 0),
+      Home: () => this.#move(-far, -Infinity),
+      End: () => this.#move(far, Infinity),
+      Enter: () => this.#edit(),
+      F2: () => this.#edit(),
+      Delete: () => this.#remove(this.#row),
+      Backspace: () => this.#remove(this.#row),
+    };
+    if (effects[event.key]) event.preventDefault();
+    effects[event.key]?.();
+  }
+
+  /** @param {number} index */
+  #remove(index) {
+    if (this.#writable) this.#actions.remove(this.#screen.rows[index][this.#screen.key], this.#rowAt(index));
+  }
+
+  /** The key, and every cell of a reader, open read-only, which still shows the whole text and lets it be copied. */
+  #edit() {
+    const cell = this.#cell();
+    if (this.#editing || !cell) return;
+    const seen = this.#rowAt(this.#row);
+    const column = this.#screen.columns[this.#column];
+    const key = seen[this.#screen.key];
+    const readOnly = !this.#writable || column === this.#screen.key;
+    const editor = element("textarea", {
+      value: cellOf(seen, column),
+      readOnly,
+      ariaLabel: `${column} of ${brief(key)}`,
+      spellcheck: false,
+    });
+    // A text area rewrites line ends, which alone is no edit.
+    const untouched = editor.value;
+    const close = (/** @type {boolean} */ keep) => {
+      editor.onblur = null;
+      if (document.activeElement === editor) cell.focus();
+      editor.remove();
+      cell.classList.remove("editing");
+      this.#editing = false;
+      if (keep && editor.value !== untouched) this.#save(key, seen, column, editor.value);
+      const waiting = this.#waiting;
+      // After the click or the key that closed the editor has moved the focus.
+      if (waiting) setTimeout(() => this.#waiting === waiting && this.show(waiting));
+    };
+    editor.onblur = () => document.hasFocus() && close(true);
+    editor.onkeydown = (event) => {
+      if (
+        event.isComposing ||
+        !["Enter", "Tab", "Escape"].includes(event.key) ||
+        (event.key === "Enter" && event.shiftKey)
+      )
+        return;
+      event.preventDefault();
+      close(event.key !== "Escape");
+      if (event.key === "Tab") this.#move(0, event.shiftKey ? -1 : 1);
+    };
+    this.#editing = true;
+    cell.classList.add("editing");
+    cell.append(editor);
+    editor.focus();
+    editor.select();
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} seen
+   * @param {string} column
+   * @param {string} value
+   */
+  async #save(key, seen, column, value) {
+    const edit = { key, column, value };
+    this.#unsaved.add(edit);
+    this.#drawCells(false);
+    await this.#actions.save(key, seen, column, value);
+    this.#unsaved.delete(edit);
+    // A held-back screen has the saved value; the one on display doesn't yet.
+    if (!this.#editing) this.show(this.#waiting ?? this.#screen);
+    else this.#screen = this.#withSaved(edit);
+  }
+
+  /** @param {{key: string, column: string}} edit */
+  #withSaved({ key, column }) {
+    const screen = this.#screen;
+    const saved = this.#waiting?.rows.find((row) => row[screen.key] === key);
+    const rows = screen.rows.map((row) =>
+      saved && row[screen.key] === key ? { ...row, [column]: cellOf(saved, column) } : row,
+    );
+    return { ...screen, rows };
+  }
+}

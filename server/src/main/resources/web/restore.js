@@ -1,0 +1,55 @@
+// Going back: undoing an upload, and restoring a version.
+
+import { confirm, toast } from "./dialogs.js";
+import { choice, element, field } from "./dom.js";
+
+/** @typedef {import("./table.js").Table} Table */
+
+/**
+ * These wait for the copies to load a whole table, so they have no timeout.
+ * @param {Table} table
+ * @param {string} subpath
+ * @param {unknown} [body]
+ */
+async function goBack(table, subpath, body) {
+  const version = await table.commit("POST", subpath, { body, signal: new AbortController().signal });
+  await table.refresh();
+  return version;
+}
+
+/**
+ * @param {Table} table
+ * @param {string} upload
+ * @param {number} version that the upload made
+ */
+export function undoUpload(table, upload, version) {
+  const action = async () => toast(`Undone, as version ${await goBack(table, `/uploads/${upload}/undo`)}`);
+  return confirm(
+    { title: `Undo version ${version}?`, accept: "Undo it", action },
+    element("p", {}, "The rows that it changed or removed come back. Edits made during and after it stay."),
+  );
+}
+
+/**
+ * @param {Table} table
+ * @param {number | null} version null to ask for it
+ * @param {number} base the newest version that the user has seen in the history
+ */
+export function restoreVersion(table, version, base) {
+  const wanted = element("input", { type: "number", min: "1", required: true, value: String(version ?? "") });
+  const rebase = element("input", { type: "checkbox" });
+  const action = async () => {
+    const body = { version: wanted.valueAsNumber, base, on_conflict: rebase.checked ? "rebase" : "refuse" };
+    toast(`Restored version ${body.version}, as version ${await goBack(table, "/restore", body)}`);
+  };
+  return confirm(
+    { title: version ? `Restore version ${version}?` : "Restore a version", accept: "Restore", danger: true, action },
+    version === null && field("Version", wanted),
+    element(
+      "p",
+      {},
+      `Its rows and columns become a new version, in place of all changes up to version ${base}. The history keeps those.`,
+    ),
+    choice(rebase, `Keep edits made after version ${base}`, "Otherwise any such edit stops the restore."),
+  );
+}

@@ -1,0 +1,141 @@
+// Edits of one row. Each compares the row with what the user saw, then writes on condition that it is still that row,
+// so a colleague's change is never overwritten unseen.
+
+import { hasCode, readTagged } from "./api.js";
+import { changesTable } from "./changes.js";
+import { confirm } from "./dialogs.js";
+import { element } from "./dom.js";
+import { brief, cellOf } from "./format.js";
+
+const MAX_RACES = 8;
+
+/** @typedef {import("./table.js").Table} Table */
+
+/** @param {string} key */
+function rowPath(key) {
+  if (key === "." || key === "..") {
+    throw new Error(`A browser can't put the key "${key}" in an address. Edit this row with the almanac command.`);
+  }
+  return `/rows/${encodeURIComponent(key)}`;
+}
+
+/**
+ * Runs a conditional write on the current row, again if another write gets in between.
+ * @template Result
+ * @param {Table} table
+ * @param {string} key
+ * @param {(row: Row | null, condition: Record<string, string>) => Promise<Result>} attempt
+ */
+async function onCurrentRow(table, key, attempt) {
+  for (let races = 0; races < MAX_RACES; races++) {
+    const found = await readTagged(table.path + rowPath(key), { query: { min_version: table.version } }).catch(
+      (error) => {
+        if (hasCode(error, "row_not_found")) return null;
+        throw error;
+      },
+    );
+    try {
+      return await attempt(found?.reply.row ?? null, found ? { "If-Match": found.etag } : { "If-None-Match": "*" });
+    } catch (error) {
+      if (!hasCode(error, "row_changed") && !hasCode(error, "row_not_found")) throw error;
+      await table.refresh();
+    }
+  }
+  throw new Error("The row keeps changing. Try again in a moment.");
+}
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @param {Row} seen the row as it was when the user began
+ * @param {string} column
+ * @param {string} value
+ * @returns {Promise<{version: number, replaced: string} | null>} null if nothing was written
+ */
+export function saveCell(table, key, seen, column, value) {
+  const before = cellOf(seen, column);
+  let known = before;
+  return onCurrentRow(table, key, async (row, headers) => {
+    if (!row) {
+      const body = { ...seen, [column]: value };
+      const question = {
+        title: "Someone deleted this row",
+        accept: "Add it back",
+        decline: "Leave it deleted",
+        unasked: true,
+      };
+      if (!(await confirm(question, changesTable([{ key, before: null, after: body }])))) return null;
+      return { version: await table.commit("PUT", rowPath(key), { body, headers }), replaced: before };
+    }
+    const theirs = cellOf(row, column);
+    if (theirs === value) return null;
+    if (theirs !== known && !(await prefersOwn(key, column, before, theirs, value))) return null;
+    known = theirs;
+    return {
+      version: await table.commit("PATCH", rowPath(key), { body: { [column]: value }, headers }),
+      replaced: theirs,
+    };
+  });
+}
+
+/**
+ * @param {string} key
+ * @param {string} column
+ * @param {string} before
+ * @param {string} theirs
+ * @param {string} own
+ */
+function prefersOwn(key, column, before, theirs, own) {
+  const values = Object.entries({ "It was": before, Theirs: theirs, Yours: own }).flatMap(([label, value]) => [
+    element("dt", {}, label),
+    element("dd", {}, value),
+  ]);
+  return confirm(
+    { title: "Someone changed this cell", accept: "Save mine", decline: "Keep theirs", unasked: true },
+    element(
+      "p",
+      {},
+      element("strong", {}, column),
+      " of ",
+      element("strong", {}, brief(key)),
+      " changed while you were editing it.",
+    ),
+    element("dl", "versions", ...values),
+  );
+}
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @param {Row} row
+ * @returns {Promise<number | null>} the version, or null if nothing was written
+ */
+export function addRow(table, key, row) {
+  return onCurrentRow(table, key, async (existing, headers) => {
+    const question = { title: "That key already has a row", accept: "Replace it", danger: true, unasked: true };
+    if (existing && !(await confirm(question, changesTable([{ key, before: existing, after: row }])))) return null;
+    return table.commit("PUT", rowPath(key), { body: row, headers });
+  });
+}
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @param {Row} seen
+ * @returns {Promise<{version: number, row: Row} | null>} null if nothing was written
+ */
+export function deleteRow(table, key, seen) {
+  return onCurrentRow(table, key, async (row, headers) => {
+    if (!row) return null;
+    const changed = Object.keys(row).some((column) => row[column] !== cellOf(seen, column));
+    const question = {
+      title: "Someone changed this row",
+      accept: "Delete it anyway",
+      decline: "Keep it",
+      danger: true,
+      unasked: true,
+    };
+    if (changed && !(await confirm(question, changesTable([{ key, before: seen, after: row }])))) return null;
+    return { version: await table.commit("DELETE", rowPath(key), { headers }), row };
+  });
+}

@@ -1,0 +1,171 @@
+// Decides which rows are on screen. A small table is held whole, so it can be sorted and filtered. A large one is
+// paged in the store's order, searched by exact key, and kept current by looking up the keys on screen.
+
+import { read } from "./api.js";
+import { cellOf, count, number } from "./format.js";
+
+const PAGE_ROWS = 100;
+const SMALL_TABLE_ROWS = 1000;
+const collator = new Intl.Collator(undefined, { numeric: true });
+
+/**
+ * @typedef {object} Screen
+ * @property {number} version
+ * @property {string} key
+ * @property {string[]} columns
+ * @property {Row[]} rows
+ * @property {string} caption
+ * @property {boolean} hasNext
+ * @property {Order | null} order null if the table is too large to sort
+ *
+ * @typedef {{column: string, descending: boolean}} Order
+ */
+
+/** Its methods must not overlap. */
+export class RowPages {
+  query = "";
+  index = 0;
+  /** @type {Order | null} */
+  order = null;
+
+  #table;
+  /** @type {RowPage | null} */
+  #whole = null;
+  /** @type {RowPage | null} */
+  #page = null;
+  /** @type {(string | null)[]} by index */
+  #cursors = [null];
+  /** @type {string[]} rows that the user added, which lead a large table's page */
+  #added = [];
+  /** @type {string | null} */
+  #wantedKey = null;
+
+  /** @param {import("./table.js").Table} table */
+  constructor(table) {
+    this.#table = table;
+  }
+
+  /** @param {number} index */
+  turnTo(index) {
+    this.index = Math.max(0, index);
+    this.#page = null;
+    this.#added = [];
+  }
+
+  /**
+   * Brings a row onto the next screen.
+   * @param {string} key
+   */
+  reveal(key) {
+    this.query = "";
+    this.#wantedKey = key;
+    this.#added = [key, ...this.#added].slice(0, PAGE_ROWS);
+  }
+
+  /**
+   * @param {Description} description
+   * @returns {Promise<Screen>}
+   */
+  async load(description) {
+    if (description.rows > SMALL_TABLE_ROWS) {
+      this.#whole = null;
+    } else if (!this.#whole || this.#whole.version < this.#table.version) {
+      this.#whole = await this.#list(null, SMALL_TABLE_ROWS);
+    }
+    if (this.#whole?.next_cursor === null) return this.#ofWhole(this.#whole);
+    return this.query ? this.#ofKey(description) : this.#ofPage(description);
+  }
+
+  /**
+   * @param {string | null} cursor
+   * @param {number} limit
+   * @returns {Promise<RowPage>}
+   */
+  #list(cursor, limit) {
+    return read(`${this.#table.path}/rows`, { query: { cursor, limit } });
+  }
+
+  /** @param {RowPage} whole */
+  #ofWhole({ version, key, columns, rows }) {
+    const order = this.order ?? { column: key, descending: false };
+    const text = this.query.toLowerCase();
+    const matches = rows
+      .filter((row) => Object.values(row).some((cell) => cell.toLowerCase().includes(text)))
+      .sort((a, b) => compareCells(cellOf(a, order.column), cellOf(b, order.column)) * (order.descending ? -1 : 1));
+    const wanted = matches.findIndex((row) => row[key] === this.#wantedKey);
+    this.#wantedKey = null;
+    const lastIndex = Math.max(0, Math.ceil(matches.length / PAGE_ROWS) - 1);
+    this.index = wanted >= 0 ? Math.floor(wanted / PAGE_ROWS) : Math.min(this.index, lastIndex);
+    const shown = matches.slice(this.index * PAGE_ROWS, (this.index + 1) * PAGE_ROWS);
+    const caption = this.#caption(shown.length, matches.length);
+    return { version, key, columns, rows: shown, caption, hasNext: this.index < lastIndex, order };
+  }
+
+  /** @param {Description} description */
+  async #ofKey({ key, columns }) {
+    // A pasted key often has stray spaces, but a key may really have them too.
+    const found = await this.#table.lookUp([...new Set([this.query, this.query.trim()])].filter(Boolean));
+    const rows = found.rows.filter((row) => row !== null);
+    return {
+      version: found.version,
+      key,
+      columns,
+      rows,
+      caption: count(rows.length, "row"),
+      hasNext: false,
+      order: null,
+    };
+  }
+
+  /**
+   * @param {Description} description
+   * @returns {Promise<Screen>}
+   */
+  async #ofPage(description) {
+    if (this.index >= this.#cursors.length) this.index = 0;
+    const listedBefore = this.#page !== null;
+    this.#page ??= await this.#list(this.#cursors[this.index], PAGE_ROWS);
+    let { version, rows } = this.#page;
+    const { key, next_cursor: next } = this.#page;
+    this.#cursors = [...this.#cursors.slice(0, this.index + 1), next];
+    const keys = [...new Set([...this.#added, ...rows.map((row) => row[key])])];
+    if (keys.length > 0 && (version < this.#table.version || this.#added.length > 0)) {
+      const current = await this.#table.lookUp(keys);
+      version = current.version;
+      rows = current.rows.filter((row) => row !== null);
+    }
+    // Most keys are gone, so an upload has replaced them.
+    if (rows.length < keys.length / 2 && (listedBefore || this.index > 0)) {
+      this.turnTo(0);
+      return this.#ofPage(description);
+    }
+    const caption = `Page ${number(this.index + 1)} of about ${number(Math.ceil(description.rows / PAGE_ROWS))}, unsorted`;
+    return {
+      version,
+      key: description.key,
+      columns: description.columns,
+      rows,
+      caption,
+      hasNext: next !== null,
+      order: null,
+    };
+  }
+
+  /**
+   * @param {number} shown
+   * @param {number} total
+   */
+  #caption(shown, total) {
+    const start = this.index * PAGE_ROWS;
+    return shown === total ? count(total, "row") : `${number(start + 1)}–${number(start + shown)} of ${number(total)}`;
+  }
+}
+
+/**
+ * @param {string} a
+ * @param {string} b
+ */
+function compareCells(a, b) {
+  // The collator alone would put 9.5 before 9.25.
+  return Number(a) - Number(b) || collator.compare(a, b);
+}

@@ -1,0 +1,220 @@
+// The Rows tab: joins the grid to the table's pages and to its edits.
+
+import { changesTable } from "./changes.js";
+import { confirm, toast, toastError } from "./dialogs.js";
+import { button, element, emptyState, errorNote, fill, form, messageOf } from "./dom.js";
+import { draftRow } from "./draft-row.js";
+import { brief } from "./format.js";
+import { Grid } from "./grid.js";
+import { addRow, deleteRow, saveCell } from "./row-edits.js";
+import { RowPages } from "./row-pages.js";
+import { guardAgainstLeaving, mayWrite } from "./session.js";
+import { inTurn } from "./timing.js";
+
+/** @typedef {import("./table.js").Table} Table */
+
+/**
+ * @param {Table} table
+ * @param {AbortSignal} signal
+ */
+export function rowsTab(table, signal) {
+  const tab = new RowsTab(table);
+  table.watch(() => tab.catchUp(), signal);
+  return tab.view;
+}
+
+class RowsTab {
+  #table;
+  #pages;
+  #loads = inTurn();
+  #waitingLoads = 0;
+  /** In turn, so that the user's quick edits of one row don't conflict with each other. */
+  #writes = inTurn();
+  /** @type {import("./row-pages.js").Screen | null} */
+  #screen = null;
+
+  #grid = new Grid(
+    {
+      save: (key, seen, column, value) => this.#save(key, seen, column, value),
+      remove: (key, seen) => this.#remove(key, seen),
+      sort: (column) => this.#sort(column),
+    },
+    mayWrite(),
+  );
+  #find = element("input", { type: "search", ariaLabel: "Find", ariaKeyShortcuts: "/", spellcheck: false });
+  #caption = element("span", "muted", "Loading…");
+  #previous = button("‹", () => this.#turn(-1), { ariaLabel: "Previous page", ariaKeyShortcuts: "[", disabled: true });
+  #next = button("›", () => this.#turn(1), { ariaLabel: "Next page", ariaKeyShortcuts: "]", disabled: true });
+  #add = button("Add row", () => this.#draft(""), { className: "primary", ariaKeyShortcuts: "n", hidden: !mayWrite() });
+  #toolbar = form(
+    () => this.#enterGrid(),
+    "toolbar",
+    this.#find,
+    element("div", "actions", this.#caption, this.#previous, this.#next, this.#add),
+  );
+  #problem = element("div");
+  #notice = element("div");
+  #sheet = element("div", "sheet", this.#grid.view, this.#notice);
+  view = element("div", "stack rows-tab", this.#toolbar, this.#problem, this.#sheet);
+
+  /** @param {Table} table */
+  constructor(table) {
+    this.#table = table;
+    this.#pages = new RowPages(table);
+    this.#find.oninput = () => this.#waitingLoads < 2 && this.#load();
+    this.#find.onkeydown = (event) => {
+      if (event.key === "ArrowDown") this.#enterGrid();
+    };
+  }
+
+  catchUp() {
+    const behind = !this.#screen || this.#screen.version < this.#table.version || this.#problem.hasChildNodes();
+    if (this.#waitingLoads === 0 && (behind || !this.#table.description)) this.#load();
+  }
+
+  /** @param {() => void} [change] what to do to the pages first */
+  #load(change) {
+    this.#waitingLoads++;
+    return this.#loads(async () => {
+      try {
+        if (this.#pages.query !== this.#find.value) this.#pages.turnTo(0);
+        this.#pages.query = this.#find.value;
+        change?.();
+        const { description } = this.#table;
+        this.#show(description && (await this.#pages.load(description)));
+        fill(this.#problem);
+      } catch (error) {
+        if (!this.#table.failure) fill(this.#problem, errorNote(error));
+        if (this.#pages.index > 0) this.#pages.turnTo(0);
+      } finally {
+        this.#waitingLoads--;
+      }
+    });
+  }
+
+  /** @param {import("./row-pages.js").Screen | null} screen */
+  #show(screen) {
+    this.#screen = screen;
+    this.#toolbar.hidden = this.#grid.view.hidden = !screen;
+    const notice = screen?.rows.length ? null : this.#emptyNotice(screen);
+    if (this.#notice.textContent !== (notice?.textContent ?? "")) fill(this.#notice, notice);
+    if (!screen) return;
+    this.#grid.show(screen);
+    this.#find.placeholder = screen.order ? "Find in any column" : `Find by exact ${screen.key}`;
+    this.#caption.textContent = screen.caption;
+    this.#previous.disabled = this.#pages.index === 0;
+    this.#next.disabled = !screen.hasNext;
+  }
+
+  /** @param {import("./row-pages.js").Screen | null} screen */
+  #emptyNotice(screen) {
+    const { query } = this.#pages;
+    const upload = mayWrite() && element("a", { href: this.#table.link("upload") }, "Upload a CSV file");
+    if (!screen) {
+      return emptyState(
+        "There is no such table",
+        element("p", {}, "If it was dropped, its history can restore it."),
+        upload,
+      );
+    }
+    if (!query) return emptyState("No rows yet", upload);
+    return emptyState(
+      screen.order ? `No row holds “${brief(query)}”` : `No row has the key “${brief(query)}”`,
+      !screen.order && element("p", {}, "A table this large is searched by its whole key, and letter case counts."),
+      mayWrite() && button("Add a row with this key", () => this.#draft(this.#find.value)),
+    );
+  }
+
+  async #enterGrid() {
+    await this.#load();
+    this.#grid.focus(this.#find.value);
+  }
+
+  /** @param {number} step */
+  async #turn(step) {
+    await this.#load(() => {
+      if (step < 0 || this.#screen?.hasNext) this.#pages.turnTo(this.#pages.index + step);
+    });
+    this.#sheet.scrollTop = 0;
+    if (!this.#toolbar.querySelector("button:focus:enabled")) this.#grid.focus();
+  }
+
+  /** @param {string} column */
+  #sort(column) {
+    const order = this.#screen?.order;
+    this.#load(() => {
+      this.#pages.order = { column, descending: order?.column === column && !order.descending };
+      this.#pages.turnTo(0);
+    });
+  }
+
+  /**
+   * Runs an edit, then shows the rows as it left them.
+   * @template Result
+   * @param {string} what for the message if it fails, so that typed text isn't lost
+   * @param {() => Promise<Result>} edit
+   */
+  async #write(what, edit) {
+    const result = await guardAgainstLeaving(this.#writes(edit)).catch((error) =>
+      toastError(`Couldn't ${what}. ${messageOf(error)}`),
+    );
+    await this.#load();
+    this.#table.refresh();
+    return result;
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} seen
+   * @param {string} column
+   * @param {string} value
+   */
+  async #save(key, seen, column, value) {
+    const saved = await this.#write(`save “${brief(value)}”`, () => saveCell(this.#table, key, seen, column, value));
+    if (saved)
+      toast(`Saved as version ${saved.version}`, () =>
+        this.#save(key, { ...seen, [column]: value }, column, saved.replaced),
+      );
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} seen
+   */
+  async #remove(key, seen) {
+    const question = { title: "Delete this row?", accept: "Delete", danger: true };
+    if (!(await confirm(question, changesTable([{ key, before: seen, after: null }])))) return;
+    const deleted = await this.#write(`delete ${brief(key)}`, () => deleteRow(this.#table, key, seen));
+    if (deleted) toast(`Deleted in version ${deleted.version}`, () => this.#insert(key, deleted.row));
+  }
+
+  /** @param {string} key */
+  #draft(key) {
+    const area = this.#grid.draftArea;
+    if (this.#screen && !area.hasChildNodes()) {
+      area.append(
+        draftRow(
+          this.#screen,
+          key,
+          (typed, row) => this.#insert(typed, row),
+          () => this.#add.focus(),
+        ),
+      );
+    }
+    area.querySelector("input")?.focus();
+  }
+
+  /**
+   * @param {string} key
+   * @param {Row} row
+   */
+  async #insert(key, row) {
+    const version = await this.#write(`add ${brief(key)}`, () => addRow(this.#table, key, row));
+    if (!version) return false;
+    this.#find.value = "";
+    await this.#load(() => this.#pages.reveal(key));
+    this.#grid.focus(key);
+    toast(`Added in version ${version}`);
+    return true;
+  }
+}

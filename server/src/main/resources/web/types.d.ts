@@ -1,0 +1,106 @@
+// The shapes of the API's replies, for the type check. The browser never loads this file.
+
+type Row = Record<string, string>;
+type Query = Record<string, string | number | boolean | null | undefined>;
+type Content = Node | string | false | null | undefined;
+
+interface Problem {
+  code: string;
+  message: string;
+  line?: number;
+}
+
+interface Grant {
+  token: string;
+  tenant: string | null;
+  access: "read" | "write" | "admin";
+}
+
+interface Description {
+  version: number;
+  key: string;
+  columns: string[];
+  rows: number;
+  oldest_version: number;
+  copies: { node: string; version: number | null }[];
+  settings: { copies: number; overwrite_edits: boolean };
+}
+
+interface RowPage {
+  version: number;
+  key: string;
+  columns: string[];
+  rows: Row[];
+  next_cursor: string | null;
+}
+
+interface Commit {
+  version: number;
+  time: string;
+  kind: "create" | "edit" | "replace" | "restore" | "drop";
+  token: string;
+  inserts: number;
+  deletes: number;
+  rows: number;
+  upload: string | null;
+}
+
+interface RowChange {
+  key: string;
+  before: Row | null;
+  after: Row | null;
+}
+
+interface UploadResult {
+  upload: string;
+  version: number;
+  base: number;
+  created: boolean;
+  rows: number;
+  rebased_edits: number;
+  kept_edits: number;
+  overwritten_edits: number;
+}
+
+interface Preview extends UploadResult {
+  added: number;
+  changed: number;
+  removed: number;
+  samples: RowChange[];
+}
+
+interface UploadStatus {
+  state: "open" | "building" | "staging" | "committed" | "refused" | "aborted";
+  progress: { files_done: number; files: number };
+  result?: UploadResult;
+  error?: Problem;
+}
+
+interface NodeStatus {
+  id: string;
+  roles: string[];
+  url: string;
+  up: boolean;
+  ready: boolean;
+  safe_to_stop: boolean;
+  free_bytes?: number;
+  serve?: {
+    copies: number;
+    lag_ms: number;
+    workflows: { table: string; version: number; latest: number; step: string }[];
+  };
+  commit?: { compaction_debt_runs: number };
+  build?: { running_uploads: number };
+  store?: { repair_backlog?: number };
+}
+
+interface ClusterStatus {
+  nodes: NodeStatus[];
+  uploads: { upload: string; table: string; state: string; builder: string; base: number }[];
+  repair_backlog: number;
+}
+
+interface Window {
+  /** Only in Chromium, and only over HTTPS or on localhost. */
+  showSaveFilePicker?(options: { suggestedName: string }): Promise<FileSystemFileHandle>;
+}

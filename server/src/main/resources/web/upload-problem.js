@@ -1,0 +1,50 @@
+// Why an upload failed: the cause, the line, and a button for each option that may settle it.
+
+import { ApiError } from "./api.js";
+import { button, element, messageOf } from "./dom.js";
+import { lineOf } from "./files.js";
+import { brief, number } from "./format.js";
+
+/** Offered when the server's message names the option. */
+const REMEDIES = [
+  ["duplicates", "first", "Keep the first of each key"],
+  ["duplicates", "last", "Keep the last of each key"],
+  ["allow_schema_change", "true", "Change the table's columns"],
+  ["allow_empty", "true", "Empty the table"],
+  ["on_conflict", "rebase", "Keep those edits on top"],
+  ["charset", "windows-1252", "Read as Windows-1252"],
+  ["charset", "utf-16le", "Read as UTF-16"],
+  ["delimiter", "comma", "Split at commas"],
+  ["delimiter", "semicolon", "Split at semicolons"],
+  ["delimiter", "tab", "Split at tabs"],
+  ["delimiter", "bar", "Split at bars"],
+];
+
+/**
+ * @param {unknown} error
+ * @param {File} file
+ * @param {Query} options those that were used
+ * @param {(option: string, value: string) => unknown} retryWith
+ */
+export async function uploadProblem(error, file, options, retryWith) {
+  if (error instanceof DOMException) {
+    const message = "The file has changed or moved since you chose it. Choose it again.";
+    return element("p", { className: "note bad", role: "alert" }, message);
+  }
+  const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
+  const message = messageOf(error);
+  const remedies = REMEDIES.filter(([option, value]) => message.includes(`${option}=`) && options[option] !== value);
+  if (options.base && ["conflict", "invalid_base", "version_expired"].includes(code)) {
+    remedies.push(["base", "", "Upload without a base"]);
+  }
+  const buttons = remedies.map(([option, value, label]) => button(label, () => retryWith(option, value)));
+  const excerpt = line && (await lineOf(file, line).catch(() => undefined));
+  return element(
+    "div",
+    { className: "note bad stack", role: "alert" },
+    element("h2", {}, line ? `Line ${number(line)} can't be read` : "The upload didn't go through"),
+    element("p", {}, message),
+    line && excerpt ? element("pre", {}, element("span", "muted", `${line}  `), brief(excerpt)) : null,
+    buttons.length > 0 && element("div", "actions", ...buttons),
+  );
+}

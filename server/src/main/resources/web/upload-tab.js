@@ -1,0 +1,238 @@
+// The Upload tab: choose a file, preview it, commit it, and see what became of the edits.
+
+import { toast, toastError } from "./dialogs.js";
+import { button, element, fill, form } from "./dom.js";
+import { bytes, count } from "./format.js";
+import { undoUpload } from "./restore.js";
+import { guardAgainstLeaving } from "./session.js";
+import { UploadOptions } from "./upload-options.js";
+import { uploadProblem } from "./upload-problem.js";
+import { editsReport, previewReport } from "./upload-report.js";
+import { runUpload } from "./upload-run.js";
+
+/** A preview sends the whole file, so above this size it waits to be asked for. */
+const PREVIEW_UNASKED_BYTES = 100e6;
+
+/** @typedef {import("./table.js").Table} Table */
+
+export class UploadTab {
+  view = element("div", "upload-tab");
+  /** @type {FileUpload | null} */
+  #upload = null;
+  #picker = element("input", { type: "file", accept: ".csv,.tsv,.txt,.gz", hidden: true });
+
+  /** @param {Table} table */
+  constructor(table) {
+    this.table = table;
+    this.#picker.onchange = () => {
+      const file = this.#picker.files?.[0];
+      this.#picker.value = "";
+      if (file) this.choose(file);
+    };
+    const invitation = element(
+      "div",
+      "empty drop-zone",
+      element("h2", {}, "Drop a CSV file here"),
+      element(
+        "p",
+        {},
+        "It replaces the table's rows in one step, while edits and lookups carry on. You can preview it first.",
+      ),
+      button("Choose a file", () => this.#picker.click(), { className: "primary" }),
+    );
+    fill(this.view, invitation, this.#picker);
+    table.watch(() => this.#upload?.warnIfOutdated());
+  }
+
+  get busy() {
+    return this.#upload?.busy ?? false;
+  }
+
+  /** @param {File} file */
+  choose(file) {
+    if (this.busy) return toastError("An upload to this table is still running. Wait for it, or cancel it.");
+    this.#upload = new FileUpload(this.table, file, () => this.#picker.click());
+    fill(this.view, this.#upload.view, this.#picker);
+    this.#upload.start();
+  }
+}
+
+/** One file on its way into the table. */
+class FileUpload {
+  busy = false;
+
+  #table;
+  #file;
+  #options;
+  #settings;
+  #form;
+  #stage = element("section", { className: "stack stage", tabIndex: -1, ariaLabel: "Upload" });
+  #outdated = element("p", { className: "note warn", hidden: true });
+  #previewedVersion = Infinity;
+
+  /**
+   * @param {Table} table
+   * @param {File} file
+   * @param {() => void} chooseAnother
+   */
+  constructor(table, file, chooseAnother) {
+    this.#table = table;
+    this.#file = file;
+    this.#options = new UploadOptions(table, file);
+    this.#settings = element("fieldset", {}, this.#options.view);
+    const title = element("div", {}, element("h2", {}, file.name), element("small", {}, bytes(file.size)));
+    const another = button("Choose another", chooseAnother);
+    this.#form = form(() => this.#preview(), "card stack", element("div", "heading", title, another), this.#settings);
+    this.#form.oninput = () => this.#offer();
+    this.view = element("div", "upload", this.#form, this.#stage);
+  }
+
+  start() {
+    if (this.#file.size <= PREVIEW_UNASKED_BYTES) this.#preview();
+    else this.#offer();
+  }
+
+  warnIfOutdated() {
+    this.#outdated.hidden = this.#table.version <= this.#previewedVersion;
+    this.#outdated.textContent = `This preview is of version ${this.#previewedVersion}, and the table is now at ${this.#table.version}.`;
+  }
+
+  /** @param {Content} [note] */
+  #offer(note) {
+    const preview = button("Preview changes", () => this.#preview(), { className: "primary" });
+    const skip = button("Upload without a preview", () => this.#commit(this.#options.read()));
+    const hint = "A preview sends the file and compares it with the table. It changes nothing.";
+    fill(this.#stage, note, element("p", "muted", hint), element("div", "actions", preview, skip));
+  }
+
+  async #preview() {
+    const options = this.#options.read();
+    const preview = /** @type {Preview | null} */ (await this.#run({ ...options, dry_run: true }));
+    if (!preview) return;
+    // The user agrees to overwrite the edits that the preview counted, and none made after it.
+    const agreed = options.overwrite_edits ? { ...options, base: preview.base, on_conflict: "rebase" } : options;
+    const label = this.#table.description ? `Replace ${this.#table.name}` : `Create ${this.#table.name}`;
+    const actions = element(
+      "div",
+      "actions",
+      button("Preview again", () => this.#preview()),
+      button(label, () => this.#commit(agreed), { className: "primary" }),
+    );
+    this.#previewedVersion = options.base ? this.#table.version : preview.base;
+    this.warnIfOutdated();
+    fill(
+      this.#stage,
+      element("div", "heading", element("h2", {}, "What will change"), actions),
+      this.#outdated,
+      ...previewReport(preview),
+    );
+  }
+
+  /** @param {Query} options */
+  async #commit(options) {
+    const table = this.#table;
+    const result = await this.#run(options);
+    if (!result) return;
+    table.saw(result.version);
+    table.refresh();
+    this.#settings.disabled = true;
+    const summary = `Uploaded ${count(result.rows, "row")} as version ${result.version}`;
+    const undo = button("Undo this upload", async () => {
+      if (await undoUpload(table, result.upload, result.version)) location.assign(table.link("rows"));
+      else return;
+      this.#settings.disabled = false;
+      this.#offer(element("p", "note", "The upload was undone."));
+    });
+    const actions = element(
+      "div",
+      "actions",
+      undo,
+      element("a", { href: table.link("rows"), className: "button primary" }, "See the rows"),
+    );
+    fill(this.#stage, element("div", "heading", element("h2", "done", summary), actions), editsReport(table, result));
+    if (!this.view.isConnected) toast(`${table.name}: ${summary}`);
+  }
+
+  /**
+   * Shows the upload's progress, and its failure if it fails.
+   * @param {Query} options
+   */
+  async #run(options) {
+    if (this.busy || !this.#form.reportValidity()) return null;
+    const cancel = new AbortController();
+    const steps = stepsView(Boolean(options.dry_run));
+    const title = element("h2", {}, options.dry_run ? "Previewing" : "Uploading");
+    fill(
+      this.#stage,
+      element(
+        "div",
+        "heading",
+        title,
+        button("Cancel", () => cancel.abort()),
+      ),
+      steps.view,
+    );
+    this.#stage.focus();
+    this.busy = this.#form.inert = true;
+    try {
+      return await guardAgainstLeaving(runUpload(this.#table, this.#file, options, steps.show, cancel.signal));
+    } catch (error) {
+      if (error === cancel.signal.reason) this.#offer(element("p", "note", "Cancelled. The table is unchanged."));
+      else await this.#fail(error, options);
+      return null;
+    } finally {
+      this.busy = this.#form.inert = false;
+    }
+  }
+
+  /**
+   * @param {unknown} error
+   * @param {Query} options
+   */
+  async #fail(error, options) {
+    const retryWith = (/** @type {string} */ option, /** @type {string} */ value) => {
+      this.#options.set(option, value);
+      this.start();
+    };
+    const problem = await uploadProblem(error, this.#file, options, retryWith);
+    fill(
+      this.#stage,
+      problem,
+      element(
+        "div",
+        "actions",
+        button("Try again", () => this.start()),
+      ),
+    );
+    if (!this.view.isConnected) toastError(`The upload to ${this.#table.name} failed. Its Upload tab says why.`);
+  }
+}
+
+/** @param {boolean} isPreview */
+function stepsView(isPreview) {
+  const labels = isPreview
+    ? { sending: "Send and check the file", building: "Compare it with the table" }
+    : {
+        sending: "Send and check the file",
+        building: "Build the new version",
+        staging: "Load it onto the copies, and commit",
+      };
+  const names = Object.keys(labels);
+  const items = Object.values(labels).map((label) => element("li", {}, element("span", {}, label)));
+  const bar = element("progress", { ariaLabel: "Progress of this step" });
+  const detail = element("small");
+  /** @type {import("./upload-run.js").OnProgress} */
+  const show = (step, text, fraction) => {
+    const current = names.includes(step) ? names.indexOf(step) : names.length - 1;
+    items.forEach((item, index) => {
+      item.className = index < current ? "done" : "";
+      item.ariaCurrent = index === current ? "step" : null;
+    });
+    if (bar.parentElement !== items[current]) items[current].append(bar, detail);
+    detail.textContent = names.includes(step) ? text : "";
+    if (fraction === undefined) bar.removeAttribute("value");
+    else bar.value = fraction;
+  };
+  show("sending", "");
+  return { view: element("ol", "steps card", ...items), show };
+}
