@@ -38,6 +38,9 @@ Requests are cheap in Java and dear in the kernel: in a profile at 3M keys/s, mo
 
 The price of the longer sleep is up to 150 µs on each request, which the report shows as the generator's lateness.
 
+Edit threads were first sized by the rate of edits alone. With `--http` and 4 copies, the lookups that follow each edit
+swamped the one thread, and the generator ran 11 s late. They now count, and lateness has a guard of its own.
+
 Netty's RESP codec and the project's own client were passed over, by reasoning only: both make objects for each cell, and
 the benchmark should not depend on the client that it may be used to judge.
 

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One event loop's HTTP/1.1 connections to one node. Each carries a request at a time, so none waits behind another. */
 final class HttpNode {
-    private static final int MOST_CONNECTIONS = 1024;
     private static final int MOST_WAITING = 100_000;
     private static final int MOST_REPLY_BYTES = 1 << 30;
 
@@ -35,7 +34,7 @@ final class HttpNode {
     private final String authorization;
     private final FixedChannelPool pool;
 
-    HttpNode(EventLoop loop, URI url, String token) {
+    HttpNode(EventLoop loop, URI url, String token, int mostConnections) {
         this.loop = loop;
         host = url.getAuthority();
         authorization = "Bearer " + token;
@@ -48,7 +47,7 @@ final class HttpNode {
                                 .addLast(new HttpClientCodec(), new HttpObjectAggregator(MOST_REPLY_BYTES), new Turn());
                     }
                 },
-                MOST_CONNECTIONS,
+                mostConnections,
                 MOST_WAITING);
     }
 

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /** Sends requests to some nodes in turn, and sends each again, unchanged, for as long as its outcome is open. */
 final class HttpNodes {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final int MOST_CONNECTIONS = 1024;
     private static final int FIRST_PAUSE_MILLIS = 10;
     private static final int LONGEST_PAUSE_MILLIS = 320;
 
@@ -23,7 +24,7 @@ final class HttpNodes {
     HttpNodes(EventLoop loop, List<NodeConfig> nodes, String token, Findings findings, String purpose) {
         this.loop = loop;
         this.nodes = nodes.stream()
-                .map(node -> new HttpNode(loop, node.url(), token))
+                .map(node -> new HttpNode(loop, node.url(), token, Math.ceilDiv(MOST_CONNECTIONS, nodes.size())))
                 .toList();
         this.findings = findings;
         this.purpose = purpose;

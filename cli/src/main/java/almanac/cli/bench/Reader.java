@@ -17,6 +17,7 @@ final class Reader {
         HTTP
     }
 
+    private static final int HTTP_CONNECTIONS = 32;
     private static final int CATCH_UP_MILLIS = 20;
     private static final int RETRY_MILLIS = 10;
     private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
@@ -26,7 +27,7 @@ final class Reader {
     private final Checker checker;
     private final Link[][] links;
 
-    /** Over RESP it has so many connections to each serving node; over HTTP, as many as it needs. */
+    /** Over RESP it has so many connections to each serving node; HTTP, which does not pipeline, may open more. */
     Reader(EventLoop loop, List<NodeConfig> serving, String token, Model model, Protocol protocol, int connections) {
         this.loop = loop;
         this.model = model;
@@ -35,7 +36,12 @@ final class Reader {
         for (int copy = 0; copy < links.length; copy++) {
             NodeConfig node = serving.get(copy);
             if (protocol == Protocol.HTTP) {
-                Arrays.fill(links[copy], new HttpLink(new HttpNode(loop, node.url(), token), model.dataset, checker));
+                Arrays.fill(
+                        links[copy],
+                        new HttpLink(
+                                new HttpNode(loop, node.url(), token, Math.max(connections, HTTP_CONNECTIONS)),
+                                model.dataset,
+                                checker));
             } else {
                 InetSocketAddress address = new InetSocketAddress(node.host(), requireNonNull(node.respPort()));
                 Arrays.setAll(links[copy], _ -> new RespLink(loop, address, token, model, checker));

@@ -59,7 +59,7 @@ final class Run {
         var builder = cluster.with(Role.BUILD).getFirst();
         bulkControl = new HttpNodes(control, List.of(builder), token, model.findings, "upload");
         senders = IntStream.range(0, Math.clamp(data.parts, 1, data.uploadConnections))
-                .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), token))
+                .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), token, data.uploadConnections))
                 .toList();
         placement = new Placement(dataset, cluster, committers);
         verifier = reader(loops.create("verify"), Reader.Protocol.RESP, 8);

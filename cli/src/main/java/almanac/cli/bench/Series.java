@@ -12,7 +12,7 @@ enum Series {
     VISIBLE_OTHERS("edit visible, others", 100, 2000),
     UPLOAD_LIVE("upload acknowledged to live", Series.UNBOUNDED, 1000),
     /** From due to sent. It is part of the lookups' and edits' times, and tells how much of them is not the cluster's. */
-    LATENESS("generator's own lateness", Series.UNBOUNDED, Series.UNBOUNDED);
+    LATENESS("generator's own lateness", 5, Series.UNBOUNDED);
 
     static final int UNBOUNDED = Integer.MAX_VALUE;
 

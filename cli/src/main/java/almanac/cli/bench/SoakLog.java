@@ -32,7 +32,9 @@ final class SoakLog {
         this.usage = run.usage;
         this.file = file;
         EventLoop loop = run.loops.create("metrics");
-        run.cluster.nodes().forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.cluster.adminToken())));
+        run.cluster
+                .nodes()
+                .forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.cluster.adminToken(), 1)));
     }
 
     List<Double> seconds() {

@@ -13,6 +13,7 @@ final class Traffic {
     private static final int KEYS_PER_THREAD = 750_000;
     private static final int HTTP_KEYS_PER_THREAD = 200_000;
     private static final int EDITS_PER_THREAD = 5000;
+    private static final int RESP_PROBES_PER_EDIT = 6;
     private static final int PEAK_EDITS_PER_THREAD = 128;
     private static final int MOST_PEAK_THREADS = 8;
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
@@ -35,7 +36,7 @@ final class Traffic {
         }
         int editThreads = peak > 0
                 ? Math.min(MOST_PEAK_THREADS, Math.ceilDiv(peak, PEAK_EDITS_PER_THREAD))
-                : Math.ceilDiv(load.edits, EDITS_PER_THREAD);
+                : scheduledEditThreads(run, load);
         double hotShare = (double) load.hotEdits / Math.max(1, load.edits);
         for (int thread = 0; thread < editThreads; thread++) {
             EventLoop loop = loop(run, "edits");
@@ -51,6 +52,12 @@ final class Traffic {
                 loop.execute(() -> keepEditing(loop, edits, random, hotShare));
             }
         }
+    }
+
+    /** An edit's thread also follows it to each copy, which over HTTP costs as much as the edit did. */
+    private static int scheduledEditThreads(Run run, LoadOptions load) {
+        long probes = (long) Math.min(load.edits, load.probes) * run.placement.copiesOf(Dataset.HOT).length;
+        return (int) Math.ceilDiv(load.edits + (load.http ? probes : probes / RESP_PROBES_PER_EDIT), EDITS_PER_THREAD);
     }
 
     private EventLoop loop(Run run, String name) {
