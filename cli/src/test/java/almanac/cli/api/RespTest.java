@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.DefaultJedisClientConfig;
@@ -62,6 +67,26 @@ class RespTest extends ApiContract {
     }
 
     @Test
+    void pipelinedLookupsGetTheRepliesThatEachWouldAlone() throws IOException {
+        http.post(table + "2/replace", "id\na\n").ok();
+        List<String> lookups = Stream.of(" 1 a", " 0 c z b", " 0 z", "2 1 a b", " 9 a", " x a", " 0" + " b".repeat(20))
+                .map(rest -> "LOOKUP " + prices + rest + "\r\n")
+                .toList();
+        http.get(table + "/rows/a?min_version=1").ok();
+        http.get(table + "2/rows/a?min_version=1").ok();
+        Map<String, String> alone = new HashMap<>();
+        for (String lookup : lookups) {
+            alone.put(lookup, repliesTo(lookup));
+        }
+        List<String> pipeline = new Random(1)
+                .ints(300, 0, lookups.size())
+                .mapToObj(lookups::get)
+                .toList();
+        assertThat(repliesTo(String.join("", pipeline)))
+                .isEqualTo(pipeline.stream().map(alone::get).collect(Collectors.joining()));
+    }
+
+    @Test
     void nodeWithoutACopyForwards() throws IOException {
         http.patch(table, "{'copies':1}").ok();
         for (String node : List.of("serve-1", "serve-2")) {
@@ -112,6 +137,14 @@ class RespTest extends ApiContract {
             wire.send("AUTH " + http.token() + "\r\n" + lookups + "QUIT\r\n");
             http.get(table + "/rows/a").ok();
             assertThat(wire.rest().lines().filter(value::equals).count()).isEqualTo(60);
+        }
+    }
+
+    /** Without the stale labels, which depend on the machine's pace. */
+    private String repliesTo(String commands) throws IOException {
+        try (Wire wire = connect("serve-1")) {
+            wire.send("AUTH " + http.token() + "\r\nWAITMS 0\r\n" + commands + "QUIT\r\n");
+            return wire.rest().replace("+OK\r\n", "").replace(":1\r\n:1\r\n", ":1\r\n:0\r\n");
         }
     }
 

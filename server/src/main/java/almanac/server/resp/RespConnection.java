@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
+import almanac.engine.serve.Lookups;
 import almanac.server.http.Failures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private final RespParser parser = new RespParser();
+    private final Gathered gathered = new Gathered();
     private final Deque<Slot> queue = new ArrayDeque<>();
     private final Session session;
     private final RespWriter out;
@@ -108,17 +111,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void runCommands(ChannelHandlerContext channel) {
         session.checkToken();
-        while (!ending && hasRoom(channel) && nextCommand()) {
+        while (!ending && hasRoom(channel) && nextCommand(channel)) {
             suspect &= !session.hasToken();
-            Session.Later later = execute();
-            if (later != null) {
-                emit(channel);
-                await(channel, later);
-            } else if (out.size() >= WRITE_BYTES) {
-                emit(channel);
+            if (parser.is(0, "LOOKUP")) {
+                gather(channel);
+            } else {
+                answerGathered(channel);
+                reply(channel, () -> session.execute(parser));
+                ending = session.hasQuit();
             }
-            ending = session.hasQuit();
         }
+        answerGathered(channel);
         emit(channel);
         channel.channel().config().setAutoRead(ending || hasRoom(channel));
     }
@@ -131,24 +134,76 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 && channel.channel().isWritable();
     }
 
-    private boolean nextCommand() {
+    private boolean nextCommand(ChannelHandlerContext channel) {
         try {
             return parser.next(session.maxCommandBytes());
         } catch (AlmanacException unreadable) {
+            answerGathered(channel);
             out.error(unreadable.problem());
             ending = true;
             return false;
         }
     }
 
-    private Session.@Nullable Later execute() {
+    private void gather(ChannelHandlerContext channel) {
+        Lookups.Lookup lookup;
+        try {
+            lookup = session.readLookup(parser);
+        } catch (AlmanacException refusal) {
+            answerGathered(channel);
+            reply(channel, () -> {
+                throw refusal;
+            });
+            return;
+        }
+        if (!gathered.accepts(lookup)) {
+            answerGathered(channel);
+        }
+        gathered.add(lookup);
+    }
+
+    private void answerGathered(ChannelHandlerContext channel) {
+        if (gathered.lookups().size() > 1 && answeredTogether()) {
+            emitIfLarge(channel);
+        } else {
+            for (Lookups.Lookup lookup : gathered.lookups()) {
+                reply(channel, () -> session.answer(lookup));
+            }
+        }
+        gathered.clear();
+    }
+
+    private boolean answeredTogether() {
         int sizeBefore = out.size();
         try {
-            return session.execute(parser);
+            return session.answerTogether(gathered);
+        } catch (RuntimeException _) {
+            // Run one by one, each gets an error of its own.
+            out.truncate(sizeBefore);
+            return false;
+        }
+    }
+
+    private void reply(ChannelHandlerContext channel, Supplier<Session.@Nullable Later> command) {
+        int sizeBefore = out.size();
+        Session.Later later = null;
+        try {
+            later = command.get();
         } catch (RuntimeException e) {
             out.truncate(sizeBefore);
             out.error(Failures.problemOf(e));
-            return null;
+        }
+        if (later == null) {
+            emitIfLarge(channel);
+        } else {
+            emit(channel);
+            await(channel, later);
+        }
+    }
+
+    private void emitIfLarge(ChannelHandlerContext channel) {
+        if (out.size() >= WRITE_BYTES) {
+            emit(channel);
         }
     }
 

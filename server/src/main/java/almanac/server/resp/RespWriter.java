@@ -75,12 +75,13 @@ final class RespWriter {
         size = putBulk(buffer, size, bytes, 0, bytes.length);
     }
 
-    void answer(Keys keys, Answer answer, boolean resp3) {
-        head('*', 3L + keys.count());
+    /** The reply to a lookup of {@code count} of the keys, from {@code first} on. */
+    void answer(Keys keys, int first, int count, Answer answer, boolean resp3) {
+        head('*', 3L + count);
         head(':', answer.version());
         head(':', answer.stale() ? 1 : 0);
         columns(answer.schema());
-        for (int index = 0; index < keys.count(); index++) {
+        for (int index = first; index < first + count; index++) {
             if (answer.rows().found(index)) {
                 row(keys, answer, index);
             } else {

@@ -59,12 +59,9 @@ final class Session {
         }
     }
 
-    /** Writes the command's reply and returns null, or returns the reply to come. */
+    /** Runs any command but a lookup. Writes its reply and returns null, or returns the reply to come. */
     @Nullable
     Later execute(RespParser command) {
-        if (command.is(0, "LOOKUP")) {
-            return lookup(command);
-        }
         switch (command.text(0).toUpperCase(Locale.ROOT)) {
             case "AUTH" -> {
                 expect(command.count() == 2 || command.count() == 3, "AUTH [user] token");
@@ -111,7 +108,7 @@ final class Session {
         return null;
     }
 
-    private @Nullable Later lookup(RespParser command) {
+    Lookups.Lookup readLookup(RespParser command) {
         if (grant == null) {
             throw ErrorCode.UNAUTHORIZED.because("This connection has no valid token. Send AUTH with one.");
         }
@@ -119,17 +116,37 @@ final class Session {
         expect(minVersion >= 0, "LOOKUP tenant/table MIN_VERSION key [key ...], with 0 for any version");
         TableName table = TableName.parse(command.text(1));
         grant.require(table.tenant(), Access.READ);
-        Keys keys = LookupLimits.checked(command.keysFrom(FIRST_KEY));
-        Answer here = engine.lookups().tryHere(table, keys, minVersion);
+        return new Lookups.Lookup(table, LookupLimits.checked(command.keysFrom(FIRST_KEY)), minVersion, waitMillis);
+    }
+
+    /** Answers them all from this node's copy, or returns false and writes nothing. */
+    boolean answerTogether(Gathered gathered) {
+        Keys keys = gathered.keys();
+        Answer here = engine.lookups().tryHere(gathered.lookups().getFirst().table(), keys, gathered.minVersion());
+        if (here == null) {
+            return false;
+        }
+        int first = 0;
+        for (Lookups.Lookup lookup : gathered.lookups()) {
+            out.answer(keys, first, lookup.keys().count(), here, resp3);
+            first += lookup.keys().count();
+        }
+        return true;
+    }
+
+    /** Writes the reply and returns null, or returns the reply to come. */
+    @Nullable
+    Later answer(Lookups.Lookup lookup) {
+        Keys keys = lookup.keys();
+        Answer here = engine.lookups().tryHere(lookup.table(), keys, lookup.minVersion());
         if (here != null) {
-            out.answer(keys, here, resp3);
+            out.answer(keys, 0, keys.count(), here, resp3);
             return null;
         }
-        Lookups.Lookup lookup = new Lookups.Lookup(table, keys, minVersion, waitMillis);
         boolean askedInResp3 = resp3;
         return new Later(
                 engine.run(() -> engine.lookups().lookup(lookup))
-                        .thenApply(answer -> () -> out.answer(keys, answer, askedInResp3)),
+                        .thenApply(answer -> () -> out.answer(keys, 0, keys.count(), answer, askedInResp3)),
                 keys.count(),
                 false);
     }
