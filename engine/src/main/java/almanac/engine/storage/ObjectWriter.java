@@ -1,5 +1,7 @@
 package almanac.engine.storage;
 
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
@@ -21,7 +23,15 @@ public final class ObjectWriter {
     public FileRef save(Address.Kind kind, FileRef inline) {
         Address.Stored address = new Address.Stored(kind, owner, sequence++);
         byte[] bytes = ((Address.Inline) inline.address()).bytes();
-        node.await(node.store().put(ObjectNames.of(address), bytes, ObjectStore.Lane.BULK));
+        try {
+            node.await(node.store().put(ObjectNames.of(address), bytes, ObjectStore.Lane.BULK));
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.STORAGE_FULL || kind != Address.Kind.RUN) {
+                throw e;
+            }
+            // Edits and undo depend on runs, so these may use the room that is kept for edits.
+            node.await(node.store().put(ObjectNames.of(address), bytes, ObjectStore.Lane.PROMPT));
+        }
         return inline.at(address);
     }
 }

@@ -20,14 +20,13 @@ import almanac.server.resp.RespServer;
 import almanac.server.s3.ObjectStores;
 import almanac.server.sort.ParallelRowSorter;
 import almanac.server.store.StoreService;
-import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Starts the parts that a node's roles need. A node keeps no state that must be flushed, so stopping is just exiting. */
+/** Starts the parts that a node's roles need. Closing it ends those that write to its disk; the process's exit ends the rest. */
 public final class RunningNode implements AutoCloseable {
     private static final long DAY_SECONDS = 24 * 60 * 60;
 
@@ -57,17 +56,17 @@ public final class RunningNode implements AutoCloseable {
                 self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network)) : null;
         StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
 
-        ObjectStore store = own(ObjectStores.open(cluster, network));
+        ObjectStore store = ObjectStores.open(cluster, network);
         Node shared = Node.of(
                 self.id(),
                 cluster.nodes().stream()
                         .map(node -> new Member(node.id(), node.roles()))
                         .toList(),
                 settings(cluster),
-                own(new TaskScheduler(Math.clamp(cores / 2, 2, 16))),
+                new TaskScheduler(Math.clamp(cores / 2, 2, 16)),
                 store,
-                own(new RemotePointerStore(cluster, network)),
-                new HttpPeers(cluster, network, eventLoops(1)));
+                new RemotePointerStore(cluster, network),
+                new HttpPeers(cluster, network, PeerNetwork.eventLoops(1)));
         RowSorter sorter = null;
         if (self.has(Role.BUILD)) {
             int threads = (int) cluster.setting("build_threads", Math.max(2, cores * 5 / 8));
@@ -83,10 +82,10 @@ public final class RunningNode implements AutoCloseable {
 
         int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
         new HttpApi(cluster, self, network, engine, new NodeOperations(engine, network, status))
-                .listen(eventLoops(loops), loops);
+                .listen(PeerNetwork.eventLoops(loops), loops);
         if (self.has(Role.SERVE)) {
             int respLoops = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
-            new RespServer(self, engine).listen(eventLoops(respLoops), respLoops);
+            new RespServer(self, engine).listen(PeerNetwork.eventLoops(respLoops), respLoops);
         }
     }
 
@@ -99,12 +98,6 @@ public final class RunningNode implements AutoCloseable {
                 (int) cluster.setting("history_uploads", 3),
                 cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
                 Settings.Sizes.DEFAULT);
-    }
-
-    private Vertx eventLoops(int count) {
-        Vertx vertx = PeerNetwork.eventLoops(count);
-        own(vertx::close);
-        return vertx;
     }
 
     private <T extends AutoCloseable> T own(T part) {

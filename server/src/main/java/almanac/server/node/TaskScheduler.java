@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -19,14 +20,13 @@ import org.slf4j.LoggerFactory;
  * Runs tasks as virtual threads under one lock, which a task lets go of only while it waits. Nodes give virtual threads a
  * single carrier, so the lock is never contended and a switch costs no system call.
  */
-public final class TaskScheduler implements Scheduler, AutoCloseable {
+public final class TaskScheduler implements Scheduler {
     private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
 
     private final ReentrantLock turn = new ReentrantLock();
     private final ScheduledThreadPoolExecutor timers;
     private final ExecutorService workers;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    private volatile boolean closed;
 
     public TaskScheduler(int workerThreads) {
         timers = new ScheduledThreadPoolExecutor(
@@ -74,15 +74,12 @@ public final class TaskScheduler implements Scheduler, AutoCloseable {
         return CompletableFuture.supplyAsync(work, workers);
     }
 
-    /** Once closed, no timer fires, which ends the engine's loops. */
     @Override
     public CompletableFuture<Void> timer(long millis) {
         CompletableFuture<Void> fired = new CompletableFuture<>();
-        if (!closed) {
-            java.util.concurrent.Future<?> scheduled =
-                    timers.schedule(() -> fired.complete(null), millis, TimeUnit.MILLISECONDS);
-            fired.handle((_, _) -> scheduled.cancel(false));
-        }
+
+        Future<?> scheduled = timers.schedule(() -> fired.complete(null), millis, TimeUnit.MILLISECONDS);
+        fired.handle((_, _) -> scheduled.cancel(false));
         return fired;
     }
 
@@ -111,10 +108,5 @@ public final class TaskScheduler implements Scheduler, AutoCloseable {
             }
             return true;
         });
-    }
-
-    @Override
-    public void close() {
-        closed = true;
     }
 }
