@@ -1,0 +1,349 @@
+// The web page in Chromium, against a real node. bin/test-web runs it.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, beforeEach, describe, it } from "node:test";
+import { gzipSync } from "node:zlib";
+import { chromium } from "playwright-core";
+import { startCluster } from "./cluster.js";
+
+const TENANT = "/v1/tenants/acme";
+const HOSTS = "host,team,tier\nweb-1,core,gold\nweb-2,core,silver\nweb-3,search,bronze\n";
+const BROWSER_FLAGS = [
+  "--disable-gpu",
+  "--disable-quic",
+  "--disable-background-networking",
+  "--disable-component-update",
+];
+
+/** @type {Awaited<ReturnType<typeof startCluster>>} */
+let cluster;
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** @type {import("playwright-core").Page} */
+let page;
+/** @type {string[]} script errors, and breaches of the Content-Security-Policy */
+let faults = [];
+let writeToken = "";
+let tables = 0;
+/** The name and path of the running test's own table. */
+let name = "";
+let table = "";
+
+const button = (/** @type {string} */ label) => page.getByRole("button", { name: label, exact: true });
+const cell = (/** @type {string} */ text) => page.getByRole("gridcell", { name: text, exact: true });
+const see = (/** @type {string | RegExp} */ text) => page.getByText(text).first().waitFor();
+const tab = (/** @type {string} */ label) => page.getByRole("link", { name: label, exact: true }).click();
+
+/** @param {...string} keys */
+async function press(...keys) {
+  for (const key of keys) await page.keyboard.press(key);
+}
+
+/** @param {string} token */
+async function signIn(token) {
+  await page.getByLabel("Token").fill(token);
+  await press("Enter");
+}
+
+async function openTable(csv = HOSTS, token = writeToken) {
+  await cluster.call("POST", `${table}/replace`, csv);
+  await page.goto(`${cluster.url}/#/tenants/acme/${name}`);
+  await signIn(token);
+  await page.getByRole("gridcell").first().waitFor();
+}
+
+/** The table as the server has it, one text a row. */
+async function storedRows() {
+  /** @type {{rows: Record<string, string>[]}} */
+  const { rows } = await cluster.call("GET", `${table}/rows`);
+  return rows.map((row) => Object.values(row).join(",")).sort();
+}
+
+/**
+ * @param {string} key
+ * @param {Record<string, string>} cells
+ */
+const colleagueSets = (key, cells) => cluster.call("PATCH", `${table}/rows/${key}`, cells);
+
+/**
+ * @param {string} text that the cell shows
+ * @param {string} value
+ */
+async function typeInto(text, value) {
+  await cell(text).dblclick();
+  await page.keyboard.insertText(value);
+}
+
+/**
+ * @param {string} fileName
+ * @param {string | Buffer} content
+ */
+async function dropFile(fileName, content) {
+  const dataTransfer = await page.evaluateHandle(
+    ({ fileName, bytes }) => {
+      const transfer = new DataTransfer();
+      transfer.items.add(new File([new Uint8Array(bytes)], fileName));
+      return transfer;
+    },
+    { fileName, bytes: [...Buffer.from(content)] },
+  );
+  await page.dispatchEvent("main", "dragenter", { dataTransfer });
+  await page.dispatchEvent(".drop-cover", "drop", { dataTransfer });
+}
+
+async function download() {
+  const [file] = await Promise.all([page.waitForEvent("download"), button("Download").click()]);
+  return { fileName: file.suggestedFilename(), text: readFileSync(await file.path(), "utf8") };
+}
+
+describe("the web page", { timeout: 600_000 }, () => {
+  before(async () => {
+    cluster = await startCluster();
+    browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: BROWSER_FLAGS });
+    await cluster.call("PUT", TENANT);
+    writeToken = (await cluster.call("POST", `${TENANT}/tokens`, { access: "write" })).token;
+    page = await browser.newPage();
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (message) => message.text().includes("Content Security Policy") && faults.push(message.text()));
+    page.on("dialog", (dialog) => dialog.accept());
+  });
+
+  after(async () => {
+    await browser?.close();
+    await cluster?.stop();
+  });
+
+  beforeEach(() => {
+    name = `hosts${++tables}`;
+    table = `${TENANT}/tables/${name}`;
+    faults = [];
+  });
+
+  afterEach(async () => {
+    await page.unrouteAll();
+    await page.evaluate(() => sessionStorage.clear());
+    await page.goto("about:blank");
+    assert.deepEqual(faults, []);
+  });
+
+  it("refuses a wrong token, keeps a good one over a reload, and forgets it on signing out", async () => {
+    await cluster.call("POST", `${table}/replace`, HOSTS);
+    await page.goto(cluster.url);
+    await signIn("wrong");
+    await see("doesn't know that token");
+    await signIn(writeToken);
+    await page.getByRole("link", { name }).click();
+    await see("v1 · current");
+    await page.reload();
+    await cell("web-1").waitFor();
+    await button("Sign out").click();
+    await button("Sign in").waitFor();
+    assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length), 0);
+  });
+
+  it("offers a reader no way to write", async () => {
+    await openTable(HOSTS, (await cluster.call("POST", `${TENANT}/tokens`, { access: "read" })).token);
+    await cell("gold").dblclick();
+    assert.equal(await page.getByLabel("tier of web-1").isEditable(), false);
+    assert.equal(await page.getByRole("button", { name: /Add row|Delete/ }).count(), 0);
+    assert.deepEqual(await page.locator(".tabs a").allTextContents(), ["Rows", "History"]);
+  });
+
+  it("shows the admin the cluster", async () => {
+    await page.goto(cluster.url);
+    await signIn(cluster.adminToken);
+    await page.getByRole("link", { name: "acme" }).waitFor();
+    await tab("Cluster");
+    await see("1 of 1 nodes ready");
+  });
+
+  it("asks before it overwrites a colleague's change to the same cell, and keeps theirs to another", async () => {
+    await openTable();
+    await typeInto("gold", "mine");
+    await colleagueSets("web-1", { tier: "theirs" });
+    await press("Enter");
+    await see("Someone changed this cell");
+    assert.deepEqual(await page.locator("dialog dd").allTextContents(), ["gold", "theirs", "mine"]);
+    await button("Keep theirs").click();
+    await typeInto("theirs", "mine");
+    assert.equal((await storedRows())[0], "web-1,core,theirs");
+
+    await colleagueSets("web-1", { team: "edge" });
+    await press("Enter");
+    await see("Saved as version 4");
+    await cell("edge").waitFor();
+    assert.equal((await storedRows())[0], "web-1,edge,mine");
+  });
+
+  it("notices a colleague's change that lands between its check and its write", async () => {
+    await openTable();
+    let raced = false;
+    await page.route("**/rows/web-1", async (route) => {
+      if (!raced) await colleagueSets("web-1", { tier: "theirs" });
+      raced = true;
+      await route.continue();
+    });
+    await typeInto("gold", "mine");
+    await press("Enter");
+    await see("Someone changed this cell");
+    assert.equal((await storedRows())[0], "web-1,core,theirs");
+    await button("Save mine").click();
+    await see("Saved as version 3");
+    assert.equal((await storedRows())[0], "web-1,core,mine");
+  });
+
+  it("saves an edit once when its reply is lost", async () => {
+    await openTable();
+    /** @type {string[]} */
+    const keys = [];
+    await page.route("**/rows/web-1", async (route) => {
+      keys.push(route.request().headers()["idempotency-key"]);
+      const response = await route.fetch();
+      await (keys.length === 1 ? route.abort() : route.fulfill({ response }));
+    });
+    await typeInto("gold", "once");
+    await press("Enter");
+    await see("Saved as version 2");
+    assert.match(keys[0], /^web-/);
+    assert.deepEqual(keys, [keys[0], keys[0]]);
+    assert.equal((await cluster.call("GET", table)).version, 2);
+  });
+
+  it("shows markup as text, edits any key, and exports formulas inert for spreadsheets", async () => {
+    const markup = "<img src=x onerror=alert(1)><b>bold</b>";
+    const csv = `<i>key</i>,__proto__,sum\n<u>a/b?c#%</u>,${markup},=1+1\n`;
+    await openTable(csv);
+    const elements = page.locator("main, dialog").locator("img, b, i, u");
+    await typeInto(markup, `${markup}!`);
+    await press("Enter");
+    await see("Saved as version 2");
+    await press("Delete");
+    assert.match(await page.getByRole("dialog").innerText(), /<b>bold<\/b>!/);
+    assert.equal(await elements.count(), 0);
+    await button("Cancel").click();
+
+    await button("Export").click();
+    assert.deepEqual(await download(), { fileName: `${name}.v2.csv`, text: csv.replace("</b>", "</b>!") });
+    await button("Export").click();
+    await page.getByLabel("For a spreadsheet").check();
+    assert.match((await download()).text, /,'=1\+1\n$/);
+
+    await dropFile("markup.csv", csv.replace("bold", "new"));
+    await see("<b>new</b>");
+    assert.equal(await elements.count(), 0);
+  });
+
+  it("previews an upload, reports the edits that it met, and undoes it", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await colleagueSets("web-2", { team: "by hand" });
+    const rowsBefore = await storedRows();
+    await dropFile("nightly.csv.gz", gzipSync("host,team,tier\nweb-1,core,gold\nweb-2,edge,silver\nweb-4,new,gold\n"));
+    await see("What will change");
+    assert.deepEqual(await page.locator(".tile").allTextContents(), [
+      "3 in the file",
+      "1 added",
+      "1 changed",
+      "1 removed",
+    ]);
+    assert.deepEqual(await storedRows(), rowsBefore);
+
+    await button(`Replace ${name}`).click();
+    await see("Uploaded 3 rows as version 4");
+    await page.getByRole("row", { name: "kept web-1 core fixed" }).waitFor();
+    await page.getByRole("row", { name: "overwritten web-2 by hand edge silver" }).waitFor();
+    assert.deepEqual(await storedRows(), ["web-1,core,fixed", "web-2,edge,silver", "web-4,new,gold"]);
+
+    await tab("History");
+    await button("Undo version 4").click();
+    await button("Undo it").click();
+    await see("Undone, as version 5");
+    assert.deepEqual(await storedRows(), rowsBefore);
+
+    await button("Restore version 1").click();
+    await button("Restore").click();
+    await see("Restored version 1, as version 6");
+    assert.deepEqual(await storedRows(), HOSTS.split("\n").slice(1, -1));
+  });
+
+  it("offers an export's version as the base, and rebases later edits when asked to", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "later" });
+    await dropFile(`${name}.v1.csv`, HOSTS.replace("bronze", "tin"));
+    await button("Keep those edits on top").click();
+    assert.equal(await page.getByLabel("Base version").inputValue(), "1");
+    await button(`Replace ${name}`).click();
+    await page.getByRole("row", { name: "rebased web-1" }).waitFor();
+    assert.deepEqual(await storedRows(), ["web-1,core,later", "web-2,core,silver", "web-3,search,tin"]);
+  });
+
+  it("overwrites only the edits that its preview counted", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "previewed" });
+    await dropFile("truth.csv", HOSTS);
+    await see("What will change");
+    await page.getByLabel("The file is the whole truth").check();
+    await button("Preview changes").click();
+    await see("1 overwritten");
+    await colleagueSets("web-2", { tier: "unseen" });
+    await see("the table is now at 3");
+    await button(`Replace ${name}`).click();
+    await see("Uploaded 3 rows");
+    assert.deepEqual(await storedRows(), ["web-1,core,gold", "web-2,core,unseen", "web-3,search,bronze"]);
+  });
+
+  it("makes a table from a file, showing the line of a flaw and the option that settles it", async () => {
+    await page.goto(cluster.url);
+    await signIn(writeToken);
+    await button("New table").waitFor();
+    await dropFile(`${name}.csv`, Buffer.from("city;note\nOslo;ok\nMalmö;first\nMalmö;last\n", "latin1"));
+    await button("Continue").click();
+    await see("Line 3 can't be read");
+    assert.match(await page.locator("pre").innerText(), /Malm.;first/);
+    await button("Read as Windows-1252").click();
+    await button("Keep the last of each key").click();
+    await button(`Create ${name}`).click();
+    await see("Uploaded 2 rows");
+    assert.deepEqual(await storedRows(), ["Malmö,last", "Oslo,ok"]);
+  });
+
+  it("pages a large table, finds a key, and follows a colleague's edit", async () => {
+    await openTable(`key,value\n${Array.from({ length: 2500 }, (_, index) => `k${index},v${index}\n`).join("")}`);
+    const keys = () => page.locator("td.key").allTextContents();
+    const firstKeys = await keys();
+    await button("Next page").click();
+    await see("Page 2 of");
+    assert.equal(new Set([...firstKeys, ...(await keys())]).size, 200);
+    await colleagueSets((await keys())[0], { value: "live" });
+    await cell("live").waitFor();
+    await page.getByLabel("Find").fill("k2499");
+    await page.getByText("1 row", { exact: true }).waitFor();
+    assert.deepEqual(await keys(), ["k2499"]);
+  });
+
+  it("finds, edits, undoes, adds and deletes by keyboard alone", async () => {
+    await openTable();
+    const focused = (/** @type {string} */ text) => page.locator("td:focus", { hasText: text }).waitFor();
+    await press("/");
+    await page.keyboard.type("core");
+    await press("Enter");
+    await focused("web-1");
+    await press("ArrowDown", "ArrowRight", "Enter", "x", "Escape", "Enter", "a", "Tab", "Enter", "b", "Enter");
+    await see("Saved as version 3");
+    assert.equal((await storedRows())[1], "web-2,a,b");
+    await press("z");
+    await see("Saved as version 4");
+
+    await press("n", "0", "Tab", "1", "Tab", "2", "Enter");
+    await see("Added in version 5");
+    await press("Control+End");
+    await focused("bronze");
+    await press("Delete", "Enter");
+    await see("Deleted in version 6");
+    await focused("silver");
+    assert.deepEqual(await storedRows(), ["0,1,2", "web-1,core,gold", "web-2,a,silver"]);
+    await press("2");
+    await button("Restore version 5").waitFor();
+  });
+});
