@@ -14,6 +14,7 @@
     <module>server</module>
     <module>client</module>
     <module>cli</module>
+    <module>checker</module>
   </modules>
 
   <properties>

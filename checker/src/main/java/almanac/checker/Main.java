@@ -1,0 +1,154 @@
+package almanac.checker;
+
+import almanac.checker.nemesis.LocalCluster;
+import almanac.checker.nemesis.LocalCluster.Layout;
+import almanac.checker.nemesis.Nemesis;
+import almanac.checker.record.Entry;
+import almanac.checker.record.Recorder;
+import almanac.checker.verify.Report;
+import almanac.checker.verify.Verifier;
+import almanac.checker.workload.Cluster;
+import almanac.checker.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands of {@code bin/check}. */
+@Command(
+        name = "check",
+        description = "Checks Almanac's promises. Exits with 1 if one was broken.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = CommandLine.ScopeType.INHERIT)
+public final class Main {
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
+    }
+
+    @Command(
+            description = "Starts a cluster on this machine, records a workload under faults, and verifies the record.")
+    int run(
+            @Option(
+                            names = "--dir",
+                            required = true,
+                            paramLabel = "FOLDER",
+                            description = "A new folder for the cluster, its logs and record.jsonl.")
+                    Path folder,
+            @Option(
+                            names = "--port",
+                            defaultValue = "7600",
+                            paramLabel = "P",
+                            description = "The first of the cluster's ports.")
+                    int port,
+            @Option(
+                            names = "--layout",
+                            defaultValue = "SEPARATE",
+                            description = "13 processes (SEPARATE), or 3 with every role (COMBINED).")
+                    Layout layout,
+            @Option(
+                            names = "--seed",
+                            defaultValue = "1",
+                            paramLabel = "N",
+                            description = "Fixes the faults and the clients' choices.")
+                    long seed,
+            @Option(names = "--faults", defaultValue = "25", paramLabel = "N", description = "How many faults to make.")
+                    int faults,
+            @Option(
+                            names = "--duration",
+                            defaultValue = "3600",
+                            paramLabel = "SECONDS",
+                            description = "Make no more faults after this long.")
+                    long seconds,
+            @Option(
+                            names = "--kinds",
+                            split = ",",
+                            paramLabel = "KIND",
+                            description = "Only these of ${COMPLETION-CANDIDATES}.")
+                    @Nullable
+                    List<Nemesis.Kind> kinds)
+            throws IOException, InterruptedException {
+        Path file = runLocally(
+                folder,
+                port,
+                layout,
+                seed,
+                kinds == null ? Nemesis.Kind.ROUND : kinds,
+                faults,
+                Duration.ofSeconds(seconds));
+        return verify(List.of(file));
+    }
+
+    /** Returns the record. Retention is short, so that cleaning runs, but outcomes outlast any fault. */
+    static Path runLocally(
+            Path folder, int port, Layout layout, long seed, List<Nemesis.Kind> kinds, int faults, Duration limit)
+            throws IOException, InterruptedException {
+        Path almanac = Path.of(System.getProperty("almanac.home"), "bin", "almanac");
+        Path file = folder.resolve("record.jsonl");
+        List<String> options = List.of("--port=" + port, "--set=history_seconds=90", "--set=idempotency_seconds=240");
+        try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options);
+                Recorder recorder = new Recorder(file);
+                Workload workload = new Workload(local.cluster(), recorder, seed)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));
+            workload.start();
+            new Nemesis(local, workload, recorder, seed).run(kinds, faults, limit);
+            workload.finish();
+        }
+        return file;
+    }
+
+    @Command(description = "Records the workload on a running cluster, while something else makes the faults.")
+    int record(
+            @Option(
+                            names = "--cluster",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "Its cluster.json, with admin.token beside it.")
+                    Path cluster,
+            @Option(
+                            names = "--duration",
+                            defaultValue = "60",
+                            paramLabel = "SECONDS",
+                            description = "How long the load lasts.")
+                    long seconds,
+            @Option(
+                            names = "--stop-file",
+                            paramLabel = "FILE",
+                            description = "End the load sooner, once this file exists.")
+                    @Nullable
+                    Path stopFile,
+            @Option(names = "--seed", defaultValue = "1", paramLabel = "N", description = "Fixes the clients' choices.")
+                    long seed,
+            @Parameters(paramLabel = "RECORD", description = "The file to write.") Path file)
+            throws IOException, InterruptedException {
+        try (Recorder recorder = new Recorder(file);
+                Workload workload = new Workload(Cluster.read(cluster), recorder, seed)) {
+            workload.start();
+            for (long second = 0; second < seconds && (stopFile == null || !Files.exists(stopFile)); second++) {
+                Thread.sleep(1000);
+            }
+            workload.finish();
+        }
+        return 0;
+    }
+
+    @Command(description = "Verifies a record. Further files may list faults that were made from outside.")
+    int verify(@Parameters(arity = "1..*", paramLabel = "RECORD") List<Path> files) throws IOException {
+        List<Entry> record = new ArrayList<>();
+        for (Path file : files) {
+            record.addAll(Recorder.read(file));
+        }
+        Report report = Verifier.verify(record);
+        System.out.println(report);
+        return report.broken().isEmpty() ? 0 : 1;
+    }
+}

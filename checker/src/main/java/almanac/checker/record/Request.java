@@ -1,0 +1,68 @@
+package almanac.checker.record;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a client asked for. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Request {
+    record Create() implements Request {}
+
+    record Drop() implements Request {}
+
+    /** One edit or a batch. Only a single edit has a condition. */
+    record Edits(List<Edit> edits, @Nullable Seen ifMatch, boolean ifAbsent) implements Request {
+        public static Edits of(Edit... edits) {
+            return new Edits(List.of(edits), null, false);
+        }
+    }
+
+    record Upload(DataFile file, Options options, boolean overwriteEdits, Intent intent) implements Request {}
+
+    record Restore(long version, Options options) implements Request {}
+
+    /** Takes back the upload that was committed as {@code version}. */
+    record Undo(String upload, long version) implements Request {}
+
+    record Copies(int copies) implements Request {}
+
+    record Lookup(List<String> keys, long minVersion, Route route) implements Request {}
+
+    /** An export, or all pages of rows. The reply holds only the version, a count and a digest. */
+    record Scan(@Nullable Long version, boolean paged) implements Request {}
+
+    record Changes(long after) implements Request {}
+
+    record Info() implements Request {}
+
+    record Edit(String op, String key, @Nullable Map<String, String> row) {}
+
+    /** A row as it was read, with its ETag. */
+    record Seen(String etag, long version, Map<String, String> row) {}
+
+    record Options(@Nullable Long base, @Nullable String onConflict) {
+        public static final Options NONE = new Options(null, null);
+
+        public boolean refusesEdits() {
+            return onConflict == null ? base != null : onConflict.equals("refuse");
+        }
+    }
+
+    /** Only {@code COMMIT} may lead to a version. */
+    enum Intent {
+        COMMIT,
+        DRY_RUN,
+        BROKEN_FILE,
+        GIVE_UP
+    }
+
+    enum Route {
+        ROW,
+        KEYS,
+        TABLES,
+        RESP,
+        CLIENT
+    }
+}

@@ -1,0 +1,203 @@
+package almanac.checker.verify;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Json;
+import almanac.checker.record.Request;
+import almanac.checker.record.Request.Edit;
+import almanac.checker.record.Request.Edits;
+import almanac.checker.verify.Model.Written;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Replays one table's acknowledged writes, version by version, into a model, and says when each version can have been current. */
+final class History {
+    final Model model = new Model();
+
+    /** Versions that some client had heard of: the table was at least there. */
+    final Timeline known = new Timeline();
+
+    /** Versions whose writes had all been sent: the table was at most there. */
+    final Timeline possible = new Timeline();
+
+    private final String table;
+    private final Report report;
+    private final Map<Long, List<Write>> commits;
+    private final Map<Long, List<JsonNode>> changes = new HashMap<>();
+    private long lastVersion;
+    private long lastSentMicros = Long.MIN_VALUE + 1;
+
+    History(String table, List<Write> writes, List<Call> reads, Report report) {
+        this.table = table;
+        this.report = report;
+        commits = writes.stream().filter(write -> !write.refused()).collect(Collectors.groupingBy(Write::version));
+        commits.forEach((version, commit) -> commit.forEach(write -> known.add(write.endMicros(), version)));
+        for (Call read : reads) {
+            known.add(read.endMicros(), read.version());
+            if (read.request() instanceof Request.Changes page && read.status() == 200) {
+                addChanges(page.after(), read);
+            }
+        }
+        long newest = known.at(Long.MAX_VALUE);
+        while (lastVersion < newest && replay(lastVersion + 1)) {
+            lastVersion++;
+            possible.add(lastSentMicros, lastVersion);
+        }
+        if (lastVersion < newest) {
+            possible.add(lastSentMicros, Long.MAX_VALUE);
+            report.remark(
+                    "Table " + table + " could be checked only up to version " + lastVersion + " of " + newest + ".");
+        }
+    }
+
+    /** Whether the model holds this version. It stops at the first commit that it can't explain. */
+    boolean reaches(long version) {
+        return version <= lastVersion;
+    }
+
+    /** The edits of a key that a version committed. */
+    List<Edit> edits(long version, String key) {
+        return commits.getOrDefault(version, List.of()).stream()
+                .flatMap(
+                        write -> write.request() instanceof Edits edits ? edits.edits().stream() : Stream.<Edit>empty())
+                .filter(edit -> edit.key().equals(key))
+                .toList();
+    }
+
+    private void addChanges(long after, Call page) {
+        Map<Long, List<JsonNode>> listed = page.reply()
+                .path("changes")
+                .valueStream()
+                .collect(Collectors.groupingBy(change -> change.path("version").asLong()));
+        for (long version = after + 1; version <= page.version(); version++) {
+            changes.put(version, listed.getOrDefault(version, List.of()));
+        }
+    }
+
+    private boolean replay(long version) {
+        List<Write> all = commits.getOrDefault(version, List.of());
+        // Making a table that exists commits nothing, and answers with the version that it has.
+        List<Write> writes = all.stream()
+                .filter(write -> !(write.request() instanceof Request.Create))
+                .toList();
+        boolean existed = model.exists(version - 1);
+        boolean onlyEdits = writes.stream().allMatch(write -> write.request() instanceof Edits);
+        boolean creates = !existed && onlyEdits && writes.size() < all.size();
+        boolean explained = onlyEdits
+                ? creates || existed && !writes.isEmpty()
+                : writes.size() == 1 && (existed || !(writes.getFirst().request() instanceof Request.Drop));
+        if (!report.check(
+                Promise.ONE_HISTORY,
+                explained,
+                () -> "Version %d of %s, which %s, was acknowledged to %s. Its changes: %s"
+                        .formatted(version, table, existed ? "existed" : "did not exist", all, changes.get(version)))) {
+            return false;
+        }
+        writes.forEach(write -> lastSentMicros = Math.max(lastSentMicros, write.startMicros()));
+        for (Write write : all) {
+            long earlier = known.before(write.startMicros());
+            boolean later = version > earlier || version == earlier && write.request() instanceof Request.Create;
+            report.check(Promise.REAL_TIME, later, () -> "Version " + earlier + " was known before " + write);
+            report.saw("committed: " + write.request().getClass().getSimpleName());
+        }
+        if (creates) {
+            model.setExists(version, true);
+        }
+        return onlyEdits ? replayEdits(version, writes) : replayWhole(writes.getFirst());
+    }
+
+    private boolean replayWhole(Write write) {
+        long version = write.version();
+        List<JsonNode> listed = changes.get(version);
+        if (listed != null) {
+            String op = switch (write.request()) {
+                case Request.Drop _ -> "drop";
+                case Request.Upload _ -> "replace";
+                default -> "restore";
+            };
+            boolean same = listed.size() == 1
+                    && listed.getFirst().path("op").asString().equals(op);
+            report.check(Promise.EXACT_CHANGES, same, () -> listed + " for " + write);
+        }
+        if (write.request() instanceof Request.Drop) {
+            model.beginEra(version, DataFile.NONE);
+            model.setExists(version, false);
+            return true;
+        }
+        if (write.options().base() == null) {
+            boolean current = write.base() >= known.before(write.startMicros())
+                    && write.base() <= possible.at(write.openedMicros());
+            report.check(Promise.REAL_TIME, current, () -> "The base was not current at the opening of " + write);
+        }
+        return new Replacement(model, write).apply(report);
+    }
+
+    private boolean replayEdits(long version, List<Write> writes) {
+        Map<String, List<Edits>> byKey = new LinkedHashMap<>();
+        for (Write write : writes) {
+            Edits edits = (Edits) write.request();
+            edits.edits().stream()
+                    .map(Edit::key)
+                    .distinct()
+                    .forEach(key ->
+                            byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(edits));
+        }
+        List<JsonNode> listed = changes.get(version);
+        Map<String, @Nullable Map<String, String>> shown = new HashMap<>();
+        if (listed != null) {
+            listed.stream()
+                    .filter(change -> change.hasNonNull("key"))
+                    .forEach(change -> shown.put(change.path("key").asString(), Json.row(change.path("row"))));
+            report.check(Promise.EXACT_CHANGES, shown.keySet().equals(byKey.keySet()), () -> listed + " for " + writes);
+        }
+        for (Map.Entry<String, List<Edits>> entry : byKey.entrySet()) {
+            if (!replayKey(version, entry.getKey(), entry.getValue(), shown)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Where several orders are allowed, the changes say which was taken, and every other read must then agree. */
+    private boolean replayKey(
+            long version, String key, List<Edits> writes, Map<String, @Nullable Map<String, String>> shown) {
+        Map<String, String> before = model.row(version - 1, key);
+        List<@Nullable Map<String, String>> results = EditOrder.results(key, before, writes);
+        List<Edit> edits = edits(version, key);
+        Supplier<String> context =
+                () -> "Key %s of %s at version %d was %s before %s".formatted(key, table, version, before, writes);
+        boolean conditional = writes.stream().anyMatch(write -> write.ifAbsent() || write.ifMatch() != null)
+                || edits.stream().anyMatch(edit -> edit.op().equals("patch"));
+        if (conditional && !report.check(Promise.CONDITIONS, !results.isEmpty(), context)) {
+            return false;
+        }
+        if (writes.size() > 1) {
+            report.saw("rows edited by several writes in one version");
+        }
+        boolean confirmed = (shown.containsKey(key) || results.size() > 1)
+                && report.check(
+                        Promise.EXACT_CHANGES,
+                        shown.containsKey(key) && results.contains(shown.get(key)),
+                        () -> "The changes show " + shown.get(key) + ". " + context.get());
+        if (!confirmed && results.size() > 1) {
+            return false;
+        }
+        Set<String> patched = new HashSet<>();
+        edits.stream().map(Edit::row).filter(Objects::nonNull).forEach(row -> patched.addAll(row.keySet()));
+        boolean whole = edits.stream().anyMatch(edit -> !edit.op().equals("patch"));
+        model.write(
+                version, key, new Written(confirmed ? shown.get(key) : results.getFirst(), whole, Set.copyOf(patched)));
+        return true;
+    }
+}

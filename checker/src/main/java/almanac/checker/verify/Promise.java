@@ -1,0 +1,32 @@
+package almanac.checker.verify;
+
+/** What Almanac promises, as far as a client can tell. */
+public enum Promise {
+    SAVED("Each table ends as its acknowledged writes leave it"),
+    ONE_HISTORY("Each version is one commit of acknowledged writes, and nothing else made one"),
+    REAL_TIME("A write or base comes after every version known before it was sent"),
+    ONE_OUTCOME("A key gives the same outcome every time, from any node"),
+    KEY_REUSE("Another request under a used key is refused"),
+    REFUSALS("A refusal was true at some moment of its request"),
+    CONDITIONS("Patches and conditional edits commit only on the row that they require"),
+    UPLOAD_CONFLICTS("No upload commits over another, a drop, or edits that it was to refuse"),
+    UPLOAD_COUNTS("An upload's reply counts its rows and the edits that it met"),
+    UPLOADS_END("An accepted upload ends without its client"),
+    WRITES_END("Every write gets an outcome once the faults end"),
+    EXACT_LOOKUPS("A lookup's rows are exactly the table at its version"),
+    EXACT_SCANS("An export, or all pages of rows, is exactly the table at its version"),
+    EXACT_CHANGES("The changes are exactly the commits"),
+    LATEST("A table's description gives its latest version"),
+    FORWARD("A copy, or a client library, never goes back"),
+    TOKENS("A lookup gets its min_version or later, or is refused"),
+    HONEST_LABELS("An answer that isn't labelled stale is at most 5 s old"),
+    CATCH_UP("Every serving node comes to answer from the latest version"),
+    LOOKUPS_GO_ON("Lookups go on with the whole pointer service or store down"),
+    RECOVERY("After a fault all nodes run, and become ready and safe to stop");
+
+    final String text;
+
+    Promise(String text) {
+        this.text = text;
+    }
+}

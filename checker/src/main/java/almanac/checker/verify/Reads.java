@@ -1,0 +1,161 @@
+package almanac.checker.verify;
+
+import almanac.checker.record.Digest;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Json;
+import almanac.checker.record.Request;
+import almanac.checker.record.Request.Lookup;
+import almanac.checker.record.Request.Route;
+import almanac.checker.record.Request.Scan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Checks one table's reads against its history. */
+final class Reads {
+    private static final long FRESH_MICROS = 5_000_000;
+
+    private final History history;
+    private final Refusals refusals;
+    private final Report report;
+    private final Map<String, Timeline> copies = new HashMap<>();
+
+    Reads(History history, Refusals refusals, Report report) {
+        this.history = history;
+        this.refusals = refusals;
+        this.report = report;
+    }
+
+    static boolean answered(Call call) {
+        return call.status() == 200 || call.code().equals("row_not_found");
+    }
+
+    void check(String table, List<Call> reads) {
+        for (Call read : reads) {
+            if (answered(read) && read.reply().has("copy")) {
+                copy(read).add(read.endMicros(), read.version());
+            }
+        }
+        for (Call read : reads) {
+            if (!answered(read)) {
+                checkFailure(read);
+            } else if (read.request() instanceof Lookup lookup) {
+                checkLookup(read, lookup);
+            } else if (read.request() instanceof Scan scan) {
+                checkScan(read, scan);
+            } else if (read.request() instanceof Request.Info) {
+                long known = history.known.before(read.startMicros());
+                report.check(
+                        Promise.LATEST,
+                        read.version() >= known,
+                        () -> "Version " + known + " was known before " + read);
+            }
+        }
+        checkEnd(table, reads.stream().filter(read -> read.step() == Step.FINAL).toList());
+    }
+
+    private Timeline copy(Call read) {
+        return copies.computeIfAbsent(read.reply().path("copy").asString(), _ -> new Timeline());
+    }
+
+    private void checkLookup(Call read, Lookup lookup) {
+        long version = read.version();
+        report.saw("lookups answered: " + lookup.route());
+        if (lookup.minVersion() > 0) {
+            report.check(Promise.TOKENS, version >= lookup.minVersion(), read::toString);
+        }
+        if (read.reply().has("copy")) {
+            long earlier = copy(read).before(read.startMicros());
+            report.check(
+                    Promise.FORWARD,
+                    version >= earlier,
+                    () -> "It had answered from version " + earlier + " before " + read);
+        }
+        if (read.reply().path("stale").asBoolean(false)) {
+            report.saw("lookups labelled stale");
+        } else {
+            long due = history.known.before(read.startMicros() - FRESH_MICROS);
+            report.check(
+                    Promise.HONEST_LABELS, version >= due, () -> "Version " + due + " was known 5 s before " + read);
+        }
+        if (history.reaches(version)) {
+            List<@Nullable Map<String, String>> expected = new ArrayList<>();
+            lookup.keys().forEach(key -> expected.add(history.model.row(Math.max(0, version), key)));
+            List<@Nullable Map<String, String>> got = new ArrayList<>();
+            Iterable<JsonNode> rows = lookup.route() == Route.ROW
+                    ? List.of(read.reply().path("row"))
+                    : read.reply().path("rows");
+            rows.forEach(row -> got.add(Json.row(row)));
+            boolean exact = version > 0 && history.model.exists(version) && expected.equals(got);
+            report.check(Promise.EXACT_LOOKUPS, exact, () -> "Expected " + expected + " from " + read);
+        }
+    }
+
+    private void checkScan(Call read, Scan scan) {
+        long version = read.version();
+        if (history.reaches(version)) {
+            Digest expected = history.model.digest(Math.max(0, version));
+            boolean asked = scan.version() == null
+                    ? version >= history.known.before(read.startMicros())
+                    : version == scan.version();
+            boolean exact = asked
+                    && expected.equals(Json.MAPPER.treeToValue(read.reply().path("digest"), Digest.class));
+            report.check(
+                    read.step() == Step.FINAL ? Promise.SAVED : Promise.EXACT_SCANS,
+                    exact,
+                    () -> "Expected " + expected + " from " + read);
+        }
+    }
+
+    private void checkFailure(Call read) {
+        if (read.code().equals("version_not_reached")
+                && read.request() instanceof Lookup lookup
+                && lookup.route() != Route.CLIENT) {
+            long reached = read.reply().at("/error/version").asLong(read.version());
+            report.check(Promise.TOKENS, reached < lookup.minVersion(), read::toString);
+        }
+        long last = history.possible.at(read.endMicros());
+        if (!read.settled() || !history.reaches(last)) {
+            return;
+        }
+        long first = history.known.before(read.startMicros());
+        if (read.request() instanceof Lookup lookup) {
+            first = Math.max(
+                    history.known.before(read.startMicros() - FRESH_MICROS), Math.min(first, lookup.minVersion()));
+        }
+        Long asked = switch (read.request()) {
+            case Scan scan -> scan.version();
+            case Request.Changes changes -> changes.after() + 1;
+            default -> null;
+        };
+        boolean wasDropped = asked != null && !history.model.exists(asked);
+        boolean justified = switch (read.code()) {
+            case "table_not_found" -> refusals.missing(first, last) || wasDropped;
+            case "version_expired" -> wasDropped || refusals.expired(asked == null ? first : asked, read.endMicros());
+            default -> false;
+        };
+        report.check(Promise.REFUSALS, justified, () -> "No cause up to version " + last + " for " + read);
+    }
+
+    private void checkEnd(String table, List<Call> finals) {
+        boolean exported = finals.stream().anyMatch(read -> read.request() instanceof Scan && read.status() == 200);
+        if (!exported) {
+            report.check(Promise.SAVED, false, () -> "Table " + table + " could not be exported at the end");
+        }
+        long latest = history.known.at(Long.MAX_VALUE);
+        finals.stream()
+                .filter(read -> read.request() instanceof Lookup)
+                .collect(Collectors.toMap(Call::node, read -> read, (_, later) -> later))
+                .forEach((_, read) -> report.check(
+                        Promise.CATCH_UP,
+                        read.status() == 200
+                                && read.version() == latest
+                                && !read.reply().path("stale").asBoolean(false),
+                        read::toString));
+    }
+}

@@ -1,0 +1,115 @@
+package almanac.checker.verify;
+
+import almanac.checker.record.Request;
+import almanac.checker.record.Request.Edit;
+import almanac.checker.record.Request.Edits;
+import almanac.checker.record.Request.Intent;
+import almanac.checker.record.Request.Seen;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+
+/** Decides whether the table ever gave cause for a refusal while its request was under way. */
+final class Refusals {
+    private static final int UPLOADS_KEPT = 3;
+
+    private final History history;
+    private final Model model;
+    private final long historyMicros;
+
+    Refusals(History history, long historySeconds) {
+        this.history = history;
+        model = history.model;
+        historyMicros = historySeconds * 1_000_000;
+    }
+
+    void check(Write write, Report report) {
+        long first = history.known.before(write.startMicros());
+        long last = history.possible.at(write.endMicros());
+        if (history.reaches(last)) {
+            report.saw("refused: " + write.request().getClass().getSimpleName() + " " + write.code());
+            report.check(
+                    Promise.REFUSALS,
+                    justified(write, first, last),
+                    () -> "No cause in versions " + first + " to " + last + " for " + write);
+        }
+    }
+
+    private boolean justified(Write write, long first, long last) {
+        Request request = write.request();
+        Long declared = write.options().base();
+        long base = declared == null ? first : declared;
+        return switch (write.code()) {
+            case "table_not_found" ->
+                missing(first, last) || request instanceof Request.Restore restore && !model.exists(restore.version());
+            case "row_not_found" -> request instanceof Edits edits && patchesNothing(edits, first, last);
+            case "row_changed" -> request instanceof Edits edits && conditionFails(edits, first, last);
+            case "conflict" ->
+                !(request instanceof Edits)
+                        && (model.erasBetween(base, last) > 0
+                                || last > base && (write.options().refusesEdits() || !model.exists(base)));
+            case "version_expired" ->
+                request instanceof Request.Restore restore
+                                && (expired(restore.version(), write.endMicros()) || !model.exists(restore.version()))
+                        || declared != null
+                                && expired(request instanceof Request.Undo ? base - 1 : base, write.endMicros());
+            case "invalid_csv" -> request instanceof Request.Upload upload && upload.intent() == Intent.BROKEN_FILE;
+            default -> false;
+        };
+    }
+
+    boolean missing(long first, long last) {
+        return any(first, last, version -> !model.exists(version));
+    }
+
+    boolean expired(long version, long micros) {
+        return history.possible.at(micros - historyMicros) > version
+                || model.erasBetween(version, history.possible.at(micros)) > UPLOADS_KEPT;
+    }
+
+    private boolean patchesNothing(Edits batch, long first, long last) {
+        Set<String> put = new HashSet<>();
+        Set<String> deleted = new HashSet<>();
+        for (Edit edit : batch.edits()) {
+            String key = edit.key();
+            if (edit.op().equals("put")) {
+                put.add(key);
+                deleted.remove(key);
+            } else if (edit.op().equals("delete")) {
+                deleted.add(key);
+            } else if (deleted.contains(key)
+                    || !put.contains(key)
+                            && any(
+                                    first,
+                                    last,
+                                    version -> model.row(version, key) == null
+                                            || version > first && did("delete", version, key))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean conditionFails(Edits edits, long first, long last) {
+        String key = edits.edits().getFirst().key();
+        Seen seen = edits.ifMatch();
+        if (seen != null) {
+            return any(seen.version() + 1, last, version -> !seen.row().equals(model.row(version, key)));
+        }
+        return edits.ifAbsent()
+                && any(
+                        first,
+                        last,
+                        version -> model.row(version, key) != null || version > first && did("put", version, key));
+    }
+
+    /** A refusal may rest on a state between two edits of one version. */
+    private boolean did(String op, long version, String key) {
+        return history.edits(version, key).stream().anyMatch(edit -> edit.op().equals(op));
+    }
+
+    private static boolean any(long first, long last, LongPredicate test) {
+        return LongStream.rangeClosed(first, last).anyMatch(test);
+    }
+}

@@ -1,0 +1,43 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** What {@code cluster.json} and the {@code admin.token} beside it say. */
+public record Cluster(Path file, List<Node> nodes, String adminToken, JsonNode settings) {
+    private static final long DAY_SECONDS = 86_400;
+
+    public record Node(String id, List<String> roles, URI url, int respPort, Path folder) {}
+
+    public static Cluster read(Path file) throws IOException {
+        JsonNode json = Json.MAPPER.readTree(file);
+        List<Node> nodes = json.path("nodes")
+                .valueStream()
+                .map(node -> new Node(
+                        node.path("id").asString(),
+                        node.path("roles").valueStream().map(JsonNode::asString).toList(),
+                        URI.create(node.path("url").asString()),
+                        node.path("resp_port").asInt(0),
+                        file.resolveSibling(node.path("dir").asString())))
+                .toList();
+        String token = Files.readString(file.resolveSibling("admin.token")).strip();
+        return new Cluster(file, nodes, token, json.path("settings"));
+    }
+
+    public List<Node> withRole(String role) {
+        return nodes.stream().filter(node -> node.roles().contains(role)).toList();
+    }
+
+    public long historySeconds() {
+        return settings.path("history_seconds").asLong(DAY_SECONDS);
+    }
+
+    public long idempotencySeconds() {
+        return settings.path("idempotency_seconds").asLong(DAY_SECONDS);
+    }
+}

@@ -1,0 +1,94 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Json;
+import almanac.checker.record.Request.Edit;
+import almanac.checker.record.Request.Edits;
+import almanac.checker.record.Request.Lookup;
+import almanac.checker.record.Request.Route;
+import almanac.checker.record.Request.Seen;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Makes a table's edits. Every value is unique, so each cell that is read points to one write. */
+final class Editor {
+    private static final int CONTENDED_KEYS = 12;
+    private static final int BUSY_KEYS = 150;
+    private static final int EDITED_KEYS = 6000;
+
+    /** Makes runs outgrow what a committer merges by itself, so that builders compact. */
+    private static final String BALLAST = "=".repeat(300);
+
+    private final Session session;
+    private final Writes writes;
+    private final Reader reader;
+
+    Editor(Session session, Writes writes, Reader reader) {
+        this.session = session;
+        this.writes = writes;
+        this.reader = reader;
+    }
+
+    static String anyKey(RandomGenerator random) {
+        return DataFile.key(random.nextInt(Session.pick(random, List.of(CONTENDED_KEYS, BUSY_KEYS, EDITED_KEYS))));
+    }
+
+    void edit(RandomGenerator random) {
+        String key = anyKey(random);
+        switch (random.nextInt(12)) {
+            case 0 -> writes.write(random, batch(random, key));
+            case 1 -> writes.write(random, bulk(random));
+            case 2 -> writes.write(random, new Edits(List.of(edit(random, "put", key)), null, true));
+            case 3, 4 -> readAndEdit(random, key);
+            default -> writes.write(random, Edits.of(anyEdit(random, key)));
+        }
+    }
+
+    private void readAndEdit(RandomGenerator random, String key) {
+        Call read = reader.lookup(session.anyNode(random), Step.READ, new Lookup(List.of(key), 0, Route.ROW));
+        Map<String, String> row = Json.row(read.reply().path("row"));
+        if (row != null) {
+            Session.pause(random.nextInt(500));
+            Seen seen = new Seen(read.reply().path("etag").asString(), read.version(), row);
+            writes.write(random, new Edits(List.of(anyEdit(random, key)), seen, false));
+        }
+    }
+
+    private Edits batch(RandomGenerator random, String key) {
+        return Edits.of(
+                anyEdit(random, key),
+                edit(random, "put", anyKey(random)),
+                anyEdit(random, key),
+                anyEdit(random, anyKey(random)));
+    }
+
+    private Edits bulk(RandomGenerator random) {
+        List<Edit> edits = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            String key = DataFile.key(random.nextInt(BUSY_KEYS, EDITED_KEYS));
+            Map<String, String> row = Map.of("c", "e" + session.unique() + BALLAST);
+            edits.add(i % 8 == 0 ? new Edit("delete", key, null) : new Edit("put", key, row));
+        }
+        return new Edits(edits, null, false);
+    }
+
+    private Edit anyEdit(RandomGenerator random, String key) {
+        return edit(random, Session.pick(random, List.of("put", "put", "patch", "patch", "delete")), key);
+    }
+
+    private Edit edit(RandomGenerator random, String op, String key) {
+        if (op.equals("delete")) {
+            return new Edit(op, key, null);
+        }
+        Map<String, String> row = new HashMap<>();
+        for (int i = 0; i < 2; i++) {
+            row.put(Session.pick(random, List.of("a", "b", "c")), "e" + session.unique());
+        }
+        return new Edit(op, key, row);
+    }
+}

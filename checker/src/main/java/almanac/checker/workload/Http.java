@@ -1,0 +1,98 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.Json;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Single attempts at HTTP requests. Unlike the client library, it never picks a node or retries. */
+public final class Http implements AutoCloseable {
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final String token;
+
+    /** A reply, with status 0 if no whole one came. */
+    public record Reply(int status, JsonNode json) {
+        static Reply none(Throwable cause) {
+            return of(0, Map.of("failure", cause.toString()));
+        }
+
+        static Reply of(int status, Object json) {
+            return new Reply(status, Json.MAPPER.valueToTree(json));
+        }
+    }
+
+    public record Message(String method, String path, BodyPublisher body, Map<String, String> headers) {
+        public static Message of(String method, String path) {
+            return new Message(method, path, BodyPublishers.noBody(), Map.of());
+        }
+
+        static Message of(String method, String path, Object json) {
+            return new Message(method, path, BodyPublishers.ofString(Json.MAPPER.writeValueAsString(json)), Map.of());
+        }
+
+        Message with(String header, String value) {
+            Map<String, String> more = new HashMap<>(headers);
+            more.put(header, value);
+            return new Message(method, path, body, more);
+        }
+    }
+
+    public Http(String token) {
+        this.token = token;
+    }
+
+    public Reply send(Cluster.Node node, Message message, Duration timeout) {
+        return send(node, message, timeout, Http::json);
+    }
+
+    Reply send(Cluster.Node node, Message message, Duration timeout, Function<HttpResponse<String>, Reply> reader) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.url() + message.path()))
+                .method(message.method(), message.body())
+                .header("Authorization", "Bearer " + token);
+        message.headers().forEach(request::header);
+        CompletableFuture<HttpResponse<String>> pending =
+                client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        try {
+            return reader.apply(pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS));
+        } catch (ExecutionException | TimeoutException e) {
+            return Reply.none(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Reply.none(e);
+        } finally {
+            pending.cancel(true);
+        }
+    }
+
+    static Reply json(HttpResponse<String> response) {
+        try {
+            JsonNode json = Json.MAPPER.readTree(response.body());
+            if (json instanceof ObjectNode object) {
+                response.headers().firstValue("ETag").ifPresent(etag -> object.put("etag", etag));
+            }
+            return new Reply(response.statusCode(), json);
+        } catch (JacksonException e) {
+            return Reply.of(response.statusCode(), Map.of("text", response.body()));
+        }
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+}

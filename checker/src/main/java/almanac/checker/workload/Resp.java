@@ -1,0 +1,111 @@
+package almanac.checker.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.checker.record.Json;
+import almanac.checker.record.Request.Lookup;
+import almanac.checker.workload.Http.Reply;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One lookup over the Redis protocol, with its reply put into the shape of HTTP's. */
+final class Resp {
+    private static final int TIMEOUT_MILLIS = 3000;
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    private Resp() {}
+
+    static Reply lookup(Cluster.Node node, String token, String table, Lookup lookup) {
+        List<String> words = new ArrayList<>(List.of("LOOKUP", table, Long.toString(lookup.minVersion())));
+        words.addAll(lookup.keys());
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(node.url().getHost(), node.respPort()), TIMEOUT_MILLIS);
+            socket.setSoTimeout(TIMEOUT_MILLIS);
+            socket.getOutputStream().write((command(List.of("AUTH", token)) + command(words)).getBytes(UTF_8));
+            DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+            JsonNode greeting = read(input);
+            return reply(greeting.has("error") ? greeting : read(input));
+        } catch (IOException e) {
+            return Reply.none(e);
+        }
+    }
+
+    /** The status that HTTP gives for an error's code, as far as the checks tell them apart. */
+    static int status(String code) {
+        return switch (code) {
+            case "table_not_found" -> 404;
+            case "unauthorized" -> 401;
+            case "forbidden" -> 403;
+            default -> 503;
+        };
+    }
+
+    private static Reply reply(JsonNode answer) {
+        if (answer.has("error")) {
+            return new Reply(status(answer.path("error").path("code").asString()), answer);
+        }
+        ObjectNode reply = NODES.objectNode()
+                .put("version", answer.path(0).asLong())
+                .put("stale", answer.path(1).asLong() != 0);
+        ArrayNode rows = reply.putArray("rows");
+        JsonNode columns = answer.path(2);
+        for (int i = 3; i < answer.size(); i++) {
+            if (answer.path(i).isNull()) {
+                rows.addNull();
+                continue;
+            }
+            ObjectNode row = rows.addObject();
+            for (int column = 0; column < answer.path(i).size(); column++) {
+                row.set(columns.path(column).asString(""), answer.path(i).path(column));
+            }
+        }
+        return new Reply(200, reply);
+    }
+
+    private static String command(List<String> words) {
+        StringBuilder text = new StringBuilder("*" + words.size() + "\r\n");
+        words.forEach(word -> text.append("$" + word.getBytes(UTF_8).length + "\r\n" + word + "\r\n"));
+        return text.toString();
+    }
+
+    private static JsonNode read(DataInputStream input) throws IOException {
+        byte type = input.readByte();
+        StringBuilder text = new StringBuilder();
+        for (byte next = input.readByte(); next != '\n'; next = input.readByte()) {
+            text.append((char) next);
+        }
+        String line = text.toString().strip();
+        if (type == '-') {
+            String code = line.split(" ")[0].toLowerCase(Locale.ROOT);
+            return Json.MAPPER.valueToTree(Map.of("error", Map.of("code", code, "message", line)));
+        }
+        if (type != '$' && type != '*') {
+            return NODES.stringNode(line);
+        }
+        int length = Integer.parseInt(line);
+        if (length < 0) {
+            return NODES.nullNode();
+        }
+        if (type == '$') {
+            byte[] bytes = new byte[length + 2];
+            input.readFully(bytes);
+            return NODES.stringNode(new String(bytes, 0, length, UTF_8));
+        }
+        ArrayNode items = NODES.arrayNode();
+        for (int i = 0; i < length; i++) {
+            items.add(read(input));
+        }
+        return items;
+    }
+}

@@ -1,0 +1,191 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
+import almanac.checker.record.Request.Intent;
+import almanac.checker.record.Request.Options;
+import almanac.checker.record.Request.Upload;
+import almanac.checker.workload.Http.Message;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** Makes the writes that change a whole table: uploads, restores, undos and drops. */
+final class Uploader {
+    private static final Set<String> ENDED = Set.of("committed", "refused", "aborted");
+
+    private final Session session;
+    private final Writes writes;
+    private final Runnable committing;
+
+    /** @param committing told when a large upload is about to be staged and committed */
+    Uploader(Session session, Writes writes, Runnable committing) {
+        this.session = session;
+        this.writes = writes;
+        this.committing = session.profile.stages() ? committing : () -> {};
+    }
+
+    void fill(RandomGenerator random) {
+        writes.write(random, new Request.Create());
+        writes.write(random, new Upload(file(random), Options.NONE, false, Intent.COMMIT));
+    }
+
+    void change(RandomGenerator random) {
+        if (session.profile.drops() && random.nextInt(3) == 0) {
+            writes.write(random, new Request.Drop());
+            Session.pause(random.nextInt(500));
+            if (random.nextBoolean()) {
+                writes.write(random, new Request.Create());
+                return;
+            }
+        }
+        switch (random.nextInt(14)) {
+            case 0, 1 -> writes.write(random, new Request.Restore(earlierVersion(random, 60), options(random)));
+            case 2 -> writes.write(random, upload(random, random.nextBoolean() ? Intent.DRY_RUN : Intent.BROKEN_FILE));
+            case 3 -> cutShort(random, upload(random, random.nextBoolean() ? Intent.COMMIT : Intent.GIVE_UP));
+            case 4, 5, 6, 7 ->
+                perhapsUndo(
+                        random,
+                        writes.write(random, upload(random, Intent.COMMIT)).reply());
+            default -> inParts(random, upload(random, random.nextInt(8) == 0 ? Intent.GIVE_UP : Intent.COMMIT));
+        }
+    }
+
+    private void perhapsUndo(RandomGenerator random, JsonNode result) {
+        if (result.has("version") && !result.path("created").asBoolean() && random.nextInt(4) == 0) {
+            Session.pause(random.nextInt(1000));
+            long version = result.path("version").asLong();
+            writes.write(random, new Request.Undo(result.path("upload").asString(), version));
+        }
+    }
+
+    private void cutShort(RandomGenerator random, Upload upload) {
+        String key = writes.newKey();
+        cut(
+                random,
+                key,
+                upload,
+                "POST",
+                "/replace" + Writes.query(upload),
+                upload.file().csv(1, 1));
+        if (upload.intent() == Intent.COMMIT) {
+            writes.write(random, key, upload);
+        }
+    }
+
+    /** Breaks off just after a row, where what has arrived looks like a whole file. */
+    private void cut(RandomGenerator random, String key, Upload upload, String method, String path, byte[] csv) {
+        int length = csv.length / 2;
+        while (csv[length - 1] != '\n') {
+            length++;
+        }
+        InputStream failing = new InputStream() {
+            @Override
+            public int read() throws IOException {
+                return read(new byte[1], 0, 1);
+            }
+
+            @Override
+            public int read(byte[] bytes, int offset, int count) throws IOException {
+                Session.pause(100);
+                throw new IOException("Cut short on purpose");
+            }
+        };
+        InputStream start = new ByteArrayInputStream(csv, 0, length);
+        BodyPublisher body = BodyPublishers.ofInputStream(() -> new SequenceInputStream(start, failing));
+        Map<String, String> headers = method.equals("POST") ? Map.of("Idempotency-Key", key) : Map.of();
+        Message message = new Message(method, session.path() + path, body, headers);
+        session.call(session.anyNode(random), key, Step.CUT, upload, message, Duration.ofSeconds(5));
+    }
+
+    private void inParts(RandomGenerator random, Upload upload) {
+        String key = writes.newKey();
+        Message open = Message.of("POST", session.path() + "/uploads" + Writes.query(upload))
+                .with("Idempotency-Key", key);
+        Call opened = writes.settle(random, key, Step.OPEN, upload, open);
+        if (opened.status() != 200) {
+            return;
+        }
+        String suffix = "/uploads/" + opened.reply().path("upload").asString();
+        String path = session.path() + suffix;
+        int parts = random.nextInt(1, 4);
+        for (int part = 1; part <= parts; part++) {
+            byte[] csv = upload.file().csv(part, parts);
+            if (random.nextInt(6) == 0) {
+                cut(random, key, upload, "PUT", suffix + "/parts/" + part, csv);
+            }
+            Message put = new Message("PUT", path + "/parts/" + part, BodyPublishers.ofByteArray(csv), Map.of());
+            if (writes.settle(random, key, Step.PART, upload, put).status() != 200) {
+                writes.settle(random, key, Step.POLL, upload, Message.of("GET", path));
+                return;
+            }
+            Session.pause(random.nextInt(400));
+        }
+        if (random.nextInt(4) == 0) {
+            writes.settle(random, key, Step.OPEN, upload, open);
+        }
+        if (upload.intent() == Intent.GIVE_UP) {
+            writes.settle(random, key, Step.ABORT, upload, Message.of("DELETE", path));
+        } else {
+            perhapsUndo(random, commit(random, key, upload, path, parts));
+        }
+    }
+
+    private JsonNode commit(RandomGenerator random, String key, Upload upload, String path, int parts) {
+        boolean waits = random.nextBoolean();
+        Message commit = Message.of("POST", path + "/commit" + (waits ? "" : "?wait=false"), Map.of("parts", parts))
+                .with("Idempotency-Key", key + "-commit");
+        if (waits) {
+            committing.run();
+            return writes.settle(random, key, Step.WRITE, upload, commit).reply();
+        }
+        if (writes.settle(random, key, Step.ACCEPT, upload, commit).status() >= 400) {
+            return writes.settle(random, key, Step.POLL, upload, Message.of("GET", path))
+                    .reply()
+                    .path("result");
+        }
+        Call ended = Session.until(
+                poll -> poll.status() != 200
+                        || ENDED.contains(poll.reply().path("state").asString("")),
+                _ -> {
+                    Call poll = writes.settle(random, key, Step.POLL, upload, Message.of("GET", path));
+                    if (poll.reply().path("state").asString("").equals("staging")) {
+                        committing.run();
+                    }
+                    return poll;
+                });
+        return ended.reply().path("result");
+    }
+
+    private Upload upload(RandomGenerator random, Intent intent) {
+        return new Upload(file(random), options(random), random.nextInt(8) == 0, intent);
+    }
+
+    private DataFile file(RandomGenerator random) {
+        int span = session.profile.fileSpan();
+        return new DataFile(session.unique(), random.nextInt(span / 2, span));
+    }
+
+    private Options options(RandomGenerator random) {
+        return switch (random.nextInt(12)) {
+            case 0 -> new Options(earlierVersion(random, 2), null);
+            case 1 -> new Options(null, "refuse");
+            case 2, 3 -> new Options(earlierVersion(random, 20), "rebase");
+            default -> Options.NONE;
+        };
+    }
+
+    private long earlierVersion(RandomGenerator random, int reach) {
+        return Math.max(1, session.newestVersion() - random.nextInt(reach));
+    }
+}

@@ -1,0 +1,152 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
+import almanac.checker.record.Request.Edit;
+import almanac.checker.record.Request.Edits;
+import almanac.checker.record.Request.Intent;
+import almanac.checker.record.Request.Options;
+import almanac.checker.record.Request.Upload;
+import almanac.checker.workload.Http.Message;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.random.RandomGenerator;
+
+/** Sends a table's writes, each through random nodes under one key until it has an outcome, and some again later. */
+final class Writes {
+    private static final int REMEMBERED_EDITS = 256;
+    private static final int REMEMBERED_OTHERS = 16;
+
+    private final Session session;
+    private final AtomicReferenceArray<Sent> edits = new AtomicReferenceArray<>(REMEMBERED_EDITS);
+    private final AtomicReferenceArray<Sent> others = new AtomicReferenceArray<>(REMEMBERED_OTHERS);
+
+    private record Sent(String key, Request request, long startMicros) {}
+
+    Writes(Session session) {
+        this.session = session;
+    }
+
+    String newKey() {
+        return "w" + session.unique();
+    }
+
+    Call write(RandomGenerator random, Request request) {
+        return write(random, newKey(), request);
+    }
+
+    Call write(RandomGenerator random, String key, Request request) {
+        long start = session.recorder.nowMicros();
+        Call call = settle(random, key, Step.WRITE, request, message(request).with("Idempotency-Key", key));
+        boolean binding = !(request instanceof Upload upload) || upload.intent() == Intent.COMMIT;
+        if (call.settled() && binding) {
+            AtomicReferenceArray<Sent> remembered = request instanceof Edits ? edits : others;
+            remembered.set(random.nextInt(remembered.length()), new Sent(key, request, start));
+        }
+        return call;
+    }
+
+    /** The first attempts are impatient, so that retries race with attempts that are still under way. */
+    Call settle(RandomGenerator random, String key, Step step, Request request, Message message) {
+        Duration patience = Duration.ofSeconds(request instanceof Edits || step == Step.POLL ? 1 : 6);
+        return Session.until(Call::settled, attempt -> {
+            Duration timeout = patience.multipliedBy(Math.min(8, 1 + attempt / 2));
+            boolean hasty = attempt == 0 && random.nextInt(10) == 0;
+            Duration wait = hasty ? timeout.dividedBy(random.nextInt(20, 200)) : timeout;
+            return session.call(session.anyNode(random), key, step, request, message, wait);
+        });
+    }
+
+    /** Sends an earlier write again, or another request under its key, well within the time that outcomes last. */
+    void repeat(RandomGenerator random) {
+        AtomicReferenceArray<Sent> remembered = random.nextInt(session.profile.stages() ? 20 : 4) == 0 ? others : edits;
+        Sent sent = remembered.get(random.nextInt(remembered.length()));
+        long limitMicros = session.cluster.idempotencySeconds() * 1_000_000 / 2;
+        if (sent == null || session.recorder.nowMicros() - sent.startMicros() > limitMicros) {
+            return;
+        }
+        boolean reuse = random.nextInt(4) == 0;
+        Request request = reuse ? another(sent.request()) : sent.request();
+        Message message = message(request).with("Idempotency-Key", sent.key());
+        Step step = reuse ? Step.REUSE : Step.WRITE;
+        session.call(session.anyNode(random), sent.key(), step, request, message, Duration.ofSeconds(5));
+    }
+
+    private Request another(Request request) {
+        if (request instanceof Upload upload) {
+            DataFile file = new DataFile(session.unique(), upload.file().span());
+            return new Upload(file, upload.options(), upload.overwriteEdits(), Intent.COMMIT);
+        }
+        return Edits.of(new Edit("put", DataFile.key(0), Map.of("a", "reused" + session.unique())));
+    }
+
+    private Message message(Request request) {
+        String table = session.path();
+        return switch (request) {
+            case Request.Create _ ->
+                Message.of("PUT", table, Map.of("key", DataFile.KEY_COLUMN, "columns", DataFile.COLUMNS));
+            case Request.Drop _ -> Message.of("DELETE", table);
+            case Edits batch -> message(batch);
+            case Upload upload ->
+                new Message(
+                        "POST", table + "/replace" + query(upload), BodyPublishers.ofByteArray(csv(upload)), Map.of());
+            case Request.Restore restore ->
+                Message.of("POST", table + "/restore" + query(restore.options()), Map.of("version", restore.version()));
+            case Request.Undo undo -> Message.of("POST", table + "/uploads/" + undo.upload() + "/undo");
+            default -> throw new IllegalArgumentException("Not a write: " + request);
+        };
+    }
+
+    private Message message(Edits batch) {
+        if (batch.edits().size() > 1) {
+            return Message.of("POST", session.path() + "/edits", Map.of("edits", batch.edits()));
+        }
+        Edit edit = batch.edits().getFirst();
+        String method = edit.op().toUpperCase(Locale.ROOT);
+        String path = session.rowPath(edit.key());
+        Message message = edit.row() == null ? Message.of(method, path) : Message.of(method, path, edit.row());
+        if (batch.ifMatch() != null) {
+            return message.with("If-Match", batch.ifMatch().etag());
+        }
+        return batch.ifAbsent() ? message.with("If-None-Match", "*") : message;
+    }
+
+    private static byte[] csv(Upload upload) {
+        byte[] whole = upload.file().csv(1, 1);
+        if (upload.intent() != Intent.BROKEN_FILE) {
+            return whole;
+        }
+        byte[] broken = Arrays.copyOf(whole, whole.length + 1);
+        broken[whole.length] = 'x';
+        return broken;
+    }
+
+    static String query(Upload upload) {
+        StringJoiner query = query(upload.options());
+        if (upload.overwriteEdits()) {
+            query.add("overwrite_edits=true");
+        }
+        if (upload.intent() == Intent.DRY_RUN) {
+            query.add("dry_run=true");
+        }
+        return query.toString();
+    }
+
+    private static StringJoiner query(Options options) {
+        StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (options.base() != null) {
+            query.add("base=" + options.base());
+        }
+        if (options.onConflict() != null) {
+            query.add("on_conflict=" + options.onConflict());
+        }
+        return query;
+    }
+}
