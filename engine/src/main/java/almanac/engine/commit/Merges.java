@@ -9,13 +9,15 @@ import almanac.format.Run;
 import almanac.format.Slice;
 import almanac.format.Snapshot;
 import almanac.format.Tiers;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which of a table's runs are merged, and where: small tails in the commit itself, larger ones by a builder. */
 final class Merges {
-    /** With more runs than this, edits wait. It bounds the files that a lookup probes. */
+    /** With more runs than this, writes wait. It bounds the files that a lookup probes. */
     static final int MAX_RUNS = 48;
 
     private static final long TIMEOUT_MILLIS = 3_600_000;
@@ -24,6 +26,9 @@ final class Merges {
     private final TableName name;
     /** The inputs of the merges that are under way. */
     private final Set<Run> busy = new HashSet<>();
+
+    /** The builder whose merge has just failed. It may answer pings and yet be cut off from a store. */
+    private @Nullable String failed;
 
     Merges(Node node, TableName name) {
         this.node = node;
@@ -56,7 +61,11 @@ final class Merges {
         busy.addAll(inputs);
         node.scheduler().start("merge", () -> {
             Compactor.Merge merge = new Compactor.Merge(name, generation, inputs);
-            if (!Tasks.attempt("merge", () -> node.members().call(worker(), merge, TIMEOUT_MILLIS))) {
+            String worker = worker();
+            if (Tasks.attempt("merge", () -> node.members().call(worker, merge, TIMEOUT_MILLIS))) {
+                failed = null;
+            } else {
+                failed = worker;
                 node.scheduler().sleep(500);
             }
             inputs.forEach(busy::remove);
@@ -67,7 +76,7 @@ final class Merges {
     private String worker() {
         return node.members().ranked(Role.BUILD, "merge " + name).stream()
                 .filter(node.members()::isLive)
-                .findFirst()
+                .min(Comparator.comparing(builder -> builder.equals(failed)))
                 .orElse(node.id());
     }
 

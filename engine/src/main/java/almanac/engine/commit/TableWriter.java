@@ -1,5 +1,7 @@
 package almanac.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
@@ -92,18 +94,20 @@ final class TableWriter {
         running = false;
     }
 
-    /** Edits go together, and anything else alone. While merges are behind, all else overtakes the edits. */
+    /** Edits go together, and anything else alone. While merges are behind, only what may overtake goes. */
     private List<Waiting> takeBatch() {
-        while (state != null && merges.areBehind(state.table().snapshot()) && isPatient(queue.element())) {
-            Optional<Waiting> other =
-                    queue.stream().filter(waiting -> !waiting.isEdit()).findFirst();
-            if (other.isPresent()) {
-                queue.remove(other.get());
-                queuedBytes -= other.get().bytes();
-                return List.of(other.get());
+        while (areMergesBehind()) {
+            // One that has waited too long is taken only to be failed.
+            Optional<Waiting> next = queue.stream()
+                    .filter(waiting -> waiting.mayOvertake() || !isPatient(waiting))
+                    .findFirst();
+            if (next.isPresent()) {
+                queue.remove(next.get());
+                queuedBytes -= next.get().bytes();
+                return List.of(next.get());
             }
+            merges.startDue(requireNonNull(state));
             node.scheduler().sleep(20);
-            Tasks.attempt("merge", () -> merges.startDue(load()));
         }
         List<Waiting> batch = new ArrayList<>();
         long bytes = 0;
@@ -116,6 +120,11 @@ final class TableWriter {
                 && bytes < BATCH_BYTES);
         queuedBytes -= bytes;
         return batch;
+    }
+
+    private boolean areMergesBehind() {
+        return Tasks.attempt("load", this::load)
+                && merges.areBehind(requireNonNull(state).table().snapshot());
     }
 
     private void commit(List<Waiting> batch) {

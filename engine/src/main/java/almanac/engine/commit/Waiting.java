@@ -20,6 +20,14 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
         return new Waiting(write, nowMillis, bytes, new CompletableFuture<>());
     }
 
+    /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in. */
+    boolean mayOvertake() {
+        return switch (write.operation()) {
+            case Operation.Compact _, Operation.Relocate _, Operation.CommitUpload _, Operation.CloseUpload _ -> true;
+            default -> false;
+        };
+    }
+
     boolean isEdit() {
         return write.operation() instanceof Operation.EditRows;
     }
