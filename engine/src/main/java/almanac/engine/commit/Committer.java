@@ -37,8 +37,9 @@ public final class Committer {
     }
 
     private Outcome write(Write write) {
-        if (!node.catalog().hasSynced()) {
-            throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting. Try again.");
+        // Outcomes and commits age from the mirror's revision, so an old mirror would have them expire early.
+        if (!node.catalog().isFollowing()) {
+            throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
         if (waitingBytes > MAX_WAITING_BYTES) {
             throw ErrorCode.TOO_MANY_REQUESTS.because("Too many writes are waiting. Slow down and try again.");
