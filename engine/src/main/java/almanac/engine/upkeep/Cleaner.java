@@ -127,12 +127,11 @@ public final class Cleaner {
         Horizon next = Horizon.of(catalog).advance(passedMillis, revision, node.settings());
         horizonAtMillis = node.nowMillis();
         horizonGeneration = -1;
-        if (!catalog.swap(new Transaction().replace(record, next))) {
-            return false;
-        }
+        boolean applied = catalog.swap(new Transaction().replace(record, next));
         Versioned<Horizon> written = catalog.read(Horizon.FAMILY, "");
         horizonGeneration = next.equals(written.value()) ? written.generation() : -1;
-        return true;
+        // A conflict may be with this very swap.
+        return applied || horizonGeneration >= 0;
     }
 
     private Set<Long> openOwners() {

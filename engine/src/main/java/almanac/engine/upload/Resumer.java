@@ -85,9 +85,8 @@ final class Resumer {
     private void takeOn(Versioned<Upload> record) {
         Upload.Progress was = record.get().progress();
         Upload.Progress mine = new Upload.Progress(was.state(), node.id(), was.epoch() + 1, was.parts(), was.built());
-        if (!node.catalog().swap(new Transaction().replace(record, record.get().at(mine)))) {
-            return;
-        }
+        // A conflict may be with this very swap, so the record decides.
+        node.catalog().swap(new Transaction().replace(record, record.get().at(mine)));
         Versioned<Upload> taken = node.catalog().read(Upload.FAMILY, record.name());
         if (taken.value() != null && taken.get().progress().equals(mine)) {
             log.run(taken, this::finish);
