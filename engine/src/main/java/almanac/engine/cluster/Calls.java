@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Peers;
 import almanac.engine.port.Scheduler;
 import almanac.format.Decoder;
@@ -66,6 +67,11 @@ public final class Calls {
                 return reply(true, handler.handle(call));
             } catch (AlmanacException e) {
                 return reply(false, e.problem());
+            } catch (MissingObjectException e) {
+                // A call that came late, after the cleaner took what it names.
+                return reply(
+                        false,
+                        new Problem(ErrorCode.UNAVAILABLE, "Node " + self + " was too late. Try again.", Map.of()));
             } catch (RuntimeException e) {
                 LOG.warn("{} failed", handler.type().getName(), e);
                 return reply(
