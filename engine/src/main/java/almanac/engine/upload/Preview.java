@@ -92,7 +92,7 @@ public record Preview(long added, long changed, long removed, List<Sample> sampl
         }
 
         private void note(Key key, byte @Nullable [] before, byte @Nullable [] after) {
-            if (sameColumns && Arrays.equals(before, after)) {
+            if (before != null && after != null && areAlike(before, after)) {
                 return;
             }
             int kind = before == null ? 0 : after == null ? 2 : 1;
@@ -101,6 +101,18 @@ public record Preview(long added, long changed, long removed, List<Sample> sampl
             if (samples.get(kind).size() < SAMPLES_OF_EACH && bytes <= MAX_SAMPLE_BYTES) {
                 samples.get(kind).add(new Sample(key.text(), named(from, key, before), named(to, key, after)));
             }
+        }
+
+        /** A table that was made while the file arrived may have the same columns in another order. */
+        private boolean areAlike(byte[] before, byte[] after) {
+            if (sameColumns || !from.hasShapeOf(to)) {
+                return sameColumns && Arrays.equals(before, after);
+            }
+            List<String> cells = Cells.decode(before);
+            return to.cellNames().stream()
+                    .map(name -> cells.get(Schema.indexOf(from.cellNames(), name)))
+                    .toList()
+                    .equals(Cells.decode(after));
         }
 
         private static @Nullable Map<String, String> named(Schema schema, Key key, byte @Nullable [] cells) {
