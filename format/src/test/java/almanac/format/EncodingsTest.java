@@ -1,0 +1,99 @@
+package almanac.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.Size;
+
+class EncodingsTest {
+    @Provide
+    Arbitrary<List<String>> cells() {
+        return Arbitraries.oneOf(
+                        Arbitraries.of("", "007", "😀"), Arbitraries.strings().withCharRange('\0', '\u07ff'))
+                .list()
+                .ofMaxSize(8);
+    }
+
+    @Provide
+    Arbitrary<FileRef> files() {
+        Arbitrary<Long> longs = Arbitraries.longs();
+        Arbitrary<Integer> counts = Arbitraries.integers().greaterOrEqual(0);
+        Arbitrary<Address> addresses = Arbitraries.oneOf(
+                Combinators.combine(longs, counts, counts).as(Address.Packed::new),
+                Combinators.combine(Arbitraries.of(Address.Kind.class), longs, longs)
+                        .as(Address.Stored::new));
+        return Combinators.combine(addresses, counts, Arbitraries.integers(), counts)
+                .as(FileRef::new);
+    }
+
+    @Property(seed = "1")
+    void numberComesBackAndTakesTheBytesForetold(@ForAll long number) {
+        byte[] bytes = new Encoder(0).number(number).toBytes();
+        assertThat(new Decoder(bytes).number()).isEqualTo(number);
+        assertThat(bytes).hasSize(Encoder.numberBytes(number));
+    }
+
+    @Property(seed = "2", tries = 300)
+    void entryComesBackWithTheVersionOfEachCell(
+            @ForAll("cells") List<String> cells,
+            @ForAll @LongRange(max = 1L << 50) long version,
+            @ForAll @Size(max = 4) List<@IntRange(max = 7) Integer> patches) {
+        Entry entry = Entry.put(version, cells);
+        for (int cell : patches) {
+            entry = entry.patch(entry.version() + 100, cell < cells.size() ? Map.of(cell, "patched") : Map.of());
+        }
+        Value value = new Value(entry.kind(), entry.encode());
+        assertThat(value.entry(cells.size())).isEqualTo(entry);
+        assertThat(Cells.decode(value.cells())).isEqualTo(entry.cells());
+        assertThat(Entry.versionAt(value.bytes(), 0)).isEqualTo(entry.version());
+    }
+
+    @Property(seed = "3", tries = 200)
+    void fateComesBack(
+            @ForAll("cells") List<String> before, @ForAll("cells") List<String> after, @ForAll boolean kept) {
+        Fate fate = new Fate(!kept, kept, !kept, before.isEmpty() ? null : before, kept ? before : after);
+        assertThat(Fate.decode(fate.encode())).isEqualTo(fate);
+    }
+
+    @Property(seed = "4", tries = 200)
+    void snapshotAndBaseComeBack(
+            @ForAll("files") FileRef one,
+            @ForAll("files") FileRef other,
+            @ForAll long number,
+            @ForAll("cells") List<String> tokens) {
+        Run run = new Run(new FileSet(List.of(one, other)), new FileSet(List.of(other)), number);
+        Commit commit = new Commit(Commit.Kind.EDIT, number, number + 1, tokens, number + 2, number + 3, run);
+        Snapshot snapshot = Snapshot.none(number)
+                .replace(null, commit, one, List.of(run))
+                .edit(other, commit)
+                .remember(run, 0);
+        Schema schema = new Schema(List.of("a", "id"), 1);
+        Base base = Base.NONE
+                .create(1, schema)
+                .replace(2, number, schema, run.inserts(), 1)
+                .replace(3, number, null, run.deletes(), 1);
+        assertThat(Snapshot.decode(Stacks.bytes(snapshot.encode()))).isEqualTo(snapshot);
+        assertThat(Base.decode(Stacks.bytes(base.encode()))).isEqualTo(base);
+    }
+
+    @Example
+    void unknownFormatVersionsAreRefused() {
+        byte[] snapshot = Stacks.bytes(Snapshot.none(0).encode());
+        byte[] base = Stacks.bytes(Base.NONE.encode());
+        snapshot[0]++;
+        base[0]++;
+        assertThatThrownBy(() -> Snapshot.decode(snapshot)).isInstanceOf(CorruptFileException.class);
+        assertThatThrownBy(() -> Base.decode(base)).isInstanceOf(CorruptFileException.class);
+    }
+}

@@ -1,0 +1,127 @@
+package almanac.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
+
+/** Lookups, scans and merges of a stack of layers all agree with a plain map. */
+class MergeRuleTest {
+    record Stack(KeyHash hash, FileSet data, List<Run> runs, Map<String, String> rows, List<String> everyKey) {}
+
+    @Provide
+    Arbitrary<Stack> stacks() {
+        return Combinators.combine(Stacks.rows(), Stacks.rows().list().ofMaxSize(5), Arbitraries.longs())
+                .as((base, edits, seed) -> {
+                    KeyHash hash = new KeyHash(seed);
+                    SplittableRandom random = new SplittableRandom(seed);
+                    Map<String, String> rows = new TreeMap<>(base);
+                    List<String> everyKey = new ArrayList<>(base.keySet());
+                    List<Run> runs = new ArrayList<>();
+                    for (Map<String, String> edit : edits) {
+                        Map<String, String> change = new TreeMap<>(edit);
+                        change.replaceAll((_, value) -> random.nextInt(3) == 0 ? "" : value);
+                        change.forEach((key, value) -> rows.compute(key, (_, _) -> value.isEmpty() ? null : value));
+                        everyKey.addAll(change.keySet());
+                        runs.add(Stacks.run(change, runs.size() + 1, hash, random.nextInt(3)));
+                    }
+                    everyKey.add("never written");
+                    return new Stack(
+                            hash,
+                            base.isEmpty() ? FileSet.EMPTY : Stacks.data(base, hash, random.nextInt(3), false),
+                            runs,
+                            rows,
+                            everyKey);
+                });
+    }
+
+    @Property(seed = "1", tries = 200)
+    void lookupShowsTheNewestLayersRow(@ForAll("stacks") Stack stack) {
+        Rows found = view(stack).lookup(Keys.of(stack.everyKey()), Integer.MAX_VALUE);
+        for (int index = 0; index < stack.everyKey().size(); index++) {
+            assertThat(found.found(index) ? found.cells(index).getFirst() : null)
+                    .isEqualTo(stack.rows().get(stack.everyKey().get(index)));
+        }
+    }
+
+    @Property(seed = "2", tries = 50)
+    void lookupKeepsToItsLimit(@ForAll("stacks") Stack stack) {
+        Keys keys = Keys.of(stack.everyKey());
+        int bytes = view(stack).lookup(keys, Integer.MAX_VALUE).bytes().length;
+        assertThat(view(stack).lookup(keys, bytes)).isNotNull();
+        assertThat(view(stack).lookup(keys, bytes - 1)).isNull();
+    }
+
+    @Property(seed = "3", tries = 200)
+    void slicesOfAnySizeShowEachRowOnceInOrder(
+            @ForAll("stacks") Stack stack, @ForAll @IntRange(min = 100, max = 20_000) int sliceBytes) {
+        assertThat(scan(Table.layers(stack.runs(), stack.data()), stack.hash(), sliceBytes))
+                .isEqualTo(stack.rows());
+    }
+
+    @Property(seed = "4", tries = 200)
+    void mergingAdjacentRunsChangesNoRow(
+            @ForAll("stacks") Stack stack, @ForAll @IntRange(max = 5) int one, @ForAll @IntRange(max = 5) int other) {
+        List<Run> runs = new ArrayList<>(stack.runs());
+        List<Run> inputs =
+                runs.subList(Math.min(runs.size(), Math.min(one, other)), Math.min(runs.size(), Math.max(one, other)));
+        RunBuffer merged = new RunBuffer();
+        cursors(Run.layers(inputs), stack.hash(), 1000).forEach(cursor -> merged.addAll(cursor, _ -> true));
+        inputs.clear();
+        inputs.add(merged.toRun());
+        assertThat(scan(Table.layers(runs, stack.data()), stack.hash(), 1000)).isEqualTo(stack.rows());
+    }
+
+    @Property(seed = "5")
+    void slicesTileTheHashRange(@ForAll long hash, @ForAll @IntRange(max = 30) int bits) {
+        Slice slice = new Slice(bits, KeyHash.partition(hash, bits));
+        assertThat(List.of(slice.firstHash(), hash, slice.lastHash()))
+                .isSortedAccordingTo(Long::compareUnsigned)
+                .allMatch(slice::holds);
+        assertThat(slice.lastHash() + 1).isEqualTo(slice.isLast() ? 0 : new Slice(bits, slice.index() + 1).firstHash());
+    }
+
+    private static TableView view(Stack stack) {
+        return new TableView(
+                1,
+                new Schema(List.of("id", "a"), 0),
+                stack.hash(),
+                Stacks.open(Table.layers(stack.runs(), stack.data())));
+    }
+
+    private static List<MergeCursor> cursors(List<Layer> layers, KeyHash hash, int sliceBytes) {
+        int bits = Slice.bitsFor(layers, sliceBytes);
+        List<OpenLayer> open = Stacks.open(layers);
+        return IntStream.range(0, 1 << bits)
+                .mapToObj(index -> new Slice(bits, index))
+                .map(slice -> new MergeCursor(
+                        open.stream().map(layer -> layer.fragment(slice)).toList(), hash, slice))
+                .toList();
+    }
+
+    private static Map<String, String> scan(List<Layer> layers, KeyHash hash, int sliceBytes) {
+        Map<String, String> rows = new TreeMap<>();
+        List<Key> order = new ArrayList<>();
+        for (MergeCursor cursor : cursors(layers, hash, sliceBytes)) {
+            while (cursor.nextRow()) {
+                order.add(cursor.key());
+                rows.put(
+                        cursor.key().text(),
+                        Cells.decode(cursor.value().cells()).getFirst());
+            }
+        }
+        assertThat(order).isSorted().hasSize(rows.size());
+        return rows;
+    }
+}

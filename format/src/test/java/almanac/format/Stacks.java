@@ -1,0 +1,74 @@
+package almanac.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+
+/** Builds keyed files and layers from plain maps. */
+final class Stacks {
+    private Stacks() {}
+
+    /** From a small alphabet, so that layers share keys; some are longer than a word, and some not ASCII. */
+    static Arbitrary<String> keys() {
+        return Combinators.combine(
+                        Arbitraries.of("", "a-shared-prefix-", "ключ"),
+                        Arbitraries.strings().withChars("ab\0").ofMinLength(1).ofMaxLength(3))
+                .as(String::concat);
+    }
+
+    static Arbitrary<Map<String, String>> rows() {
+        return Arbitraries.maps(keys(), Arbitraries.strings().withChars("xé").ofMaxLength(200))
+                .ofMaxSize(60);
+    }
+
+    static Key key(KeyHash hash, String text) {
+        return Key.of(hash, text.getBytes(UTF_8));
+    }
+
+    static byte[] bytes(FileRef file) {
+        return ((Address.Inline) file.address()).bytes();
+    }
+
+    static FileSet data(Map<String, String> rows, KeyHash hash, int bits, boolean filtered) {
+        KeyedFileBuffer buffer = new KeyedFileBuffer();
+        return new FileSet(partitions(rows.keySet(), hash, bits, keys -> {
+            keys.forEach(key -> buffer.add(key, Cells.encode(List.of(rows.get(key.text())))));
+            return buffer.take(bits, filtered);
+        }));
+    }
+
+    /** An empty value stands for a deletion. */
+    static Run run(Map<String, String> edits, long version, KeyHash hash, int bits) {
+        RunBuffer buffer = new RunBuffer();
+        return buffer.toRun(partitions(edits.keySet(), hash, bits, keys -> {
+            for (Key key : keys) {
+                String value = edits.get(key.text());
+                buffer.add(key, value.isEmpty() ? Entry.delete(version) : Entry.put(version, List.of(value)));
+            }
+            return buffer.take(bits);
+        }));
+    }
+
+    static List<OpenLayer> open(List<Layer> layers) {
+        return layers.stream()
+                .map(layer -> OpenLayer.of(layer, file -> KeyedFile.of(bytes(file))))
+                .toList();
+    }
+
+    private static <T> List<T> partitions(Set<String> keys, KeyHash hash, int bits, Function<List<Key>, T> write) {
+        return IntStream.range(0, 1 << bits)
+                .mapToObj(index -> write.apply(keys.stream()
+                        .map(text -> key(hash, text))
+                        .filter(key -> new Slice(bits, index).holds(key.hash()))
+                        .sorted()
+                        .toList()))
+                .toList();
+    }
+}
