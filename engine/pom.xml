@@ -4,6 +4,11 @@
   <parent><groupId>com.tallyhook.almanac</groupId><artifactId>almanac</artifactId><version>0.1.0</version></parent>
   <artifactId>almanac-engine</artifactId>
 
+  <properties>
+    <!-- One carrier makes the simulation's switches cheap. Untracked, the tasks of a crashed node are just garbage. -->
+    <test.jvm.options>-Djdk.virtualThreadScheduler.parallelism=1 -Djdk.trackAllThreads=false -XX:+UseSerialGC</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-format</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>

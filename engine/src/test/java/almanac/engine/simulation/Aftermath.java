@@ -1,0 +1,143 @@
+package almanac.engine.simulation;
+
+import almanac.engine.Role;
+import almanac.engine.Settings;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Placement;
+import almanac.engine.serve.Answer;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.upkeep.Sweep;
+import almanac.engine.upload.Part;
+import almanac.engine.upload.Upload;
+import almanac.format.Address;
+import almanac.format.Keys;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What must come true, within bounds, once the faults and the clients have stopped. */
+final class Aftermath {
+    /** For tries that clients gave up on, slow exports and messages that come late. */
+    private static final long STRAGGLERS_MILLIS = 60_000;
+
+    private final Cluster cluster;
+    private final Auditor auditor;
+    private final FakePointers pointers;
+
+    Aftermath(Cluster cluster, Auditor auditor) {
+        this.cluster = cluster;
+        this.auditor = auditor;
+        this.pointers = cluster.pointers;
+    }
+
+    void check() {
+        Settings settings = cluster.settings;
+        becomesEmpty(10_000, "copies that are behind or stale", this::laggingCopies);
+        becomesEmpty(
+                30_000,
+                "accepted uploads",
+                () -> pointers.names(Upload.FAMILY).stream()
+                        .filter(id -> pointers.get(Upload.FAMILY, id).progress().state() != Upload.State.OPEN)
+                        .toList());
+        becomesEmpty(STRAGGLERS_MILLIS + settings.uploadIdleMillis(), "records", this::leftoverRecords);
+        Set<String> old = new TreeSet<>(cluster.objects.names(""));
+        List<String> sweeps = pointers.names(Sweep.FAMILY);
+        long cleaningMillis = settings.relocationMillis() + settings.historyMillis() + 10 * settings.cleaningMillis();
+        becomesEmpty(cleaningMillis + STRAGGLERS_MILLIS, "objects", () -> garbage(old));
+        becomesEmpty(
+                cleaningMillis,
+                "sweeps",
+                () -> pointers.names(Sweep.FAMILY).stream()
+                        .filter(sweeps::contains)
+                        .toList());
+        becomesEmpty(15_000, "local files and spills", this::leftoversOnNodes);
+        becomesEmpty(5000, "copies that are behind or stale", this::laggingCopies);
+    }
+
+    private void becomesEmpty(long millis, String what, Supplier<List<String>> left) {
+        for (long deadline = cluster.world.nowMillis() + millis; !left.get().isEmpty(); cluster.outside.sleep(200)) {
+            if (cluster.world.nowMillis() > deadline) {
+                throw new AssertionError(what + " are left after " + millis + " ms: " + left.get());
+            }
+        }
+    }
+
+    private List<String> laggingCopies() {
+        List<String> lagging = new ArrayList<>();
+        for (Auditor.Saved saved : auditor.current()) {
+            for (Machine machine : cluster.with(Role.SERVE)) {
+                Answer answer = machine.engine.lookups().tryHere(saved.ledger().name, Keys.of(List.of()), 0);
+                boolean right = holds(machine, saved)
+                        ? answer != null && answer.version() == saved.table().version() && !answer.stale()
+                        : answer == null;
+                if (!right || !machine.engine.isReady()) {
+                    lagging.add(saved.ledger().name + " on " + machine.id);
+                }
+            }
+        }
+        return lagging;
+    }
+
+    /** Each committer keeps one claim open. */
+    private List<String> leftoverRecords() {
+        List<String> left = new ArrayList<>();
+        pointers.names(Upload.FAMILY).forEach(name -> left.add("upload " + name));
+        pointers.names(Part.FAMILY).forEach(name -> left.add("part " + name));
+        pointers.names(Claims.Claim.FAMILY)
+                .forEach(name -> left.add(
+                        "claim of " + pointers.get(Claims.Claim.FAMILY, name).node()));
+        cluster.with(Role.COMMIT).forEach(machine -> left.remove("claim of " + machine.id));
+        return left;
+    }
+
+    /** An owner's objects go together. No old pack or segment may stay, since quiet tables move out of them. */
+    private List<String> garbage(Set<String> old) {
+        Set<String> needed = new HashSet<>();
+        for (Auditor.Saved saved : auditor.current()) {
+            Stream.concat(saved.files().stream(), saved.table().snapshot().files().stream())
+                    .forEach(file -> {
+                        if (file.address() instanceof Address.Stored stored) {
+                            needed.add(ObjectNames.prefix(stored.kind()) + stored.owner());
+                        }
+                    });
+        }
+        return cluster.objects.names("").stream()
+                .filter(name -> old.contains(name)
+                        && !needed.contains(name.substring(0, name.indexOf('/') + 1) + ObjectNames.owner(name)))
+                .toList();
+    }
+
+    private List<String> leftoversOnNodes() {
+        List<String> left = new ArrayList<>();
+        for (Machine machine : cluster.with(Role.SERVE)) {
+            Set<String> files = new TreeSet<>(machine.files.keySet());
+            auditor.current().stream()
+                    .filter(saved -> holds(machine, saved))
+                    .flatMap(saved -> saved.files().stream())
+                    .forEach(file -> {
+                        if (file.address() instanceof Address.Stored stored) {
+                            files.remove(ObjectNames.of(stored));
+                        }
+                    });
+            files.forEach(name -> left.add(name + " on " + machine.id));
+            if (machine.disk.hasRot()) {
+                left.add("a bad file on " + machine.id);
+            }
+        }
+        cluster.with(Role.BUILD).stream()
+                .filter(machine -> machine.sorter.openSpills() > 0)
+                .forEach(machine -> left.add("spills on " + machine.id));
+        return left;
+    }
+
+    private boolean holds(Machine machine, Auditor.Saved saved) {
+        return saved.table().exists()
+                && pointers.get(Placement.FAMILY, saved.ledger().name.toString())
+                        .holders()
+                        .contains(machine.id);
+    }
+}

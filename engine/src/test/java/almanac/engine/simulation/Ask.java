@@ -1,0 +1,66 @@
+package almanac.engine.simulation;
+
+import almanac.engine.Caller;
+import almanac.engine.TableName;
+import almanac.engine.upload.UploadOptions;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One write of a client, however often it is sent. Its token is its own, which is how a commit is traced back to it. */
+final class Ask {
+    /** All that happened under one idempotency key. */
+    static final class Binding {
+        final String key;
+        final long sinceMillis;
+        final int firstStep;
+        final List<Ask> asks = new ArrayList<>();
+        String outcome;
+        Long base;
+
+        Binding(String key, long sinceMillis, int firstStep) {
+            this.key = key;
+            this.sinceMillis = sinceMillis;
+            this.firstStep = firstStep;
+        }
+    }
+
+    /** An upload's record, as the pointer store first had it. */
+    record Opening(long upload, long base, boolean overwrite) {}
+
+    final Ledger ledger;
+    final Binding binding;
+    final Intent intent;
+    final Caller caller;
+    final List<Opening> openings = new ArrayList<>();
+
+    /** More than one only if it was sent again after its key had expired. */
+    final List<Long> commits = new ArrayList<>();
+
+    Ask(Ledger ledger, Binding binding, Intent intent, String token) {
+        this.ledger = ledger;
+        this.binding = binding;
+        this.intent = intent;
+        this.caller = new Caller(token, binding.key);
+        binding.asks.add(this);
+    }
+
+    TableName table() {
+        return ledger.name;
+    }
+
+    boolean isDryRun() {
+        return intent instanceof Intent.Replace replace && replace.options().dryRun();
+    }
+
+    /** Those of an upload or a restore. */
+    UploadOptions options() {
+        return intent instanceof Intent.Restore restore
+                ? UploadOptions.ofRestore(restore.base(), restore.refuse())
+                : ((Intent.Replace) intent).options();
+    }
+
+    @Override
+    public String toString() {
+        return caller.token() + " under " + binding.key + " to " + table() + ": " + intent;
+    }
+}

@@ -1,0 +1,283 @@
+package almanac.engine.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.commit.Edit;
+import almanac.engine.port.PointerStore;
+import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadOptions;
+import almanac.format.Base;
+import almanac.format.Cells;
+import almanac.format.Commit;
+import almanac.format.Decoder;
+import almanac.format.FileRef;
+import almanac.format.Layer;
+import almanac.format.Schema;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Watches each swap as it applies. It takes from the engine only the order of the commits, enters each in its table's
+ * ledger, and compares what is saved with the model. It also watches that no deletion takes a file that is still owed.
+ */
+final class Auditor {
+    /** Writes wait beyond 48 runs. Each upload that is open then may still end, and each committer may have a batch. */
+    private static final int MAX_RUNS = 48 + 10;
+
+    /** A snapshot that a pointer named, with every file that reading its rows takes. */
+    record Saved(Ledger ledger, Table table, List<FileRef> files) {}
+
+    private final Cluster cluster;
+    private final Map<TableName, Ledger> ledgers = new LinkedHashMap<>();
+    private final Map<String, Ask> asks = new HashMap<>();
+    private final Map<Long, Upload> opened = new HashMap<>();
+    private final Map<TableName, Saved> current = new LinkedHashMap<>();
+
+    /** The last snapshot of each version that history must still keep, by its own file. */
+    private final Map<FileRef, Saved> retained = new LinkedHashMap<>();
+
+    private final Map<String, Saved> pinned = new TreeMap<>();
+
+    Auditor(Cluster cluster) {
+        this.cluster = cluster;
+        cluster.pointers.watch(changes -> changes.forEach(this::changed));
+        cluster.objects.afterEachDeletion(this::checkNothingOwedIsGone);
+    }
+
+    Ledger ledger(TableName name) {
+        return ledgers.computeIfAbsent(name, _ -> new Ledger(cluster, name));
+    }
+
+    Collection<Saved> current() {
+        return current.values();
+    }
+
+    Ask ask(Ledger ledger, Intent intent) {
+        return ask(ledger, new Ask.Binding("key-" + asks.size(), sinceMillis(), ledger.lastStep()), intent);
+    }
+
+    Ask ask(Ledger ledger, Ask.Binding binding, Intent intent) {
+        Ask ask = new Ask(ledger, binding, intent, "ask-" + asks.size());
+        asks.put(ask.caller.token(), ask);
+        return ask;
+    }
+
+    /** Ages are told by revisions, so a window starts when the committer that is most behind was last up to date. */
+    long sinceMillis() {
+        return cluster.with(Role.COMMIT).stream()
+                .filter(machine -> machine.life.isAlive()
+                        && machine.engine.node().catalog().hasSynced())
+                .mapToLong(machine -> cluster.pointers.currentUntilMillis(
+                        machine.engine.node().catalog().revision()))
+                .min()
+                .orElse(cluster.world.nowMillis());
+    }
+
+    boolean isRemembered(Ask.Binding binding) {
+        return cluster.world.nowMillis() - binding.sinceMillis < cluster.settings.idempotencyMillis();
+    }
+
+    /** Notes a key's outcome, which must be the only one. */
+    void settle(Ask ask, String outcome) {
+        Ask.Binding binding = ask.binding;
+        if (binding.outcome != null && !binding.outcome.equals(outcome) && isRemembered(binding)) {
+            throw new AssertionError("first " + binding.outcome + ", then " + outcome + " for " + ask);
+        }
+        binding.outcome = outcome;
+    }
+
+    private void changed(PointerStore.Change change) {
+        String name = change.key().substring(change.key().indexOf('/') + 1);
+        if (change.key().startsWith(Pointer.FAMILY.prefix())) {
+            moved(ledger(TableName.parse(name)), cluster.pointers.get(Pointer.FAMILY, name));
+        } else if (change.key().startsWith(Upload.FAMILY.prefix()) && change.value() != null) {
+            open(cluster.pointers.get(Upload.FAMILY, name));
+        } else if (change.key().startsWith(Placement.FAMILY.prefix())) {
+            Ledger ledger = ledger(TableName.parse(name));
+            Placement placement = cluster.pointers.get(Placement.FAMILY, name);
+            if (ledger.overwrites != (placement != null && placement.overwriteEdits())) {
+                ledger.overwrites = !ledger.overwrites;
+                ledger.overwritesSinceMillis = cluster.world.nowMillis();
+            }
+        } else if (change.key().startsWith(Claims.Claim.FAMILY.prefix())) {
+            Claims.Claim claim = cluster.pointers.get(Claims.Claim.FAMILY, name);
+            forgetExpired();
+            pinned.compute(name, (_, _) -> claim == null ? null : retained.get(claim.pinned()));
+        }
+    }
+
+    private void open(Upload upload) {
+        if (opened.putIfAbsent(upload.id(), upload) != null) {
+            return;
+        }
+        Ask ask = asks.get(upload.request().token());
+        Ask.Binding binding = ask.binding;
+        UploadOptions options = ask.options();
+        if (options.base() != null) {
+            assertThat(upload.base()).as("the base of %s", ask).isEqualTo(options.base());
+        } else if (binding.base == null || upload.resumable()) {
+            assertThat(upload.base())
+                    .as("the base of %s", ask)
+                    .isEqualTo(ask.ledger.now().version());
+        } else if (isRemembered(binding)) {
+            assertThat(upload.base()).as("the base of a retry of %s", ask).isEqualTo(binding.base);
+        }
+        if (options.base() != null || options.overwriteEdits() != null) {
+            assertThat(upload.overwrite()).isEqualTo(options.base() != null || options.overwriteEdits());
+        } else if (ask.ledger.overwritesSinceMillis < binding.sinceMillis) {
+            assertThat(upload.overwrite())
+                    .as("the table's default, for %s", ask)
+                    .isEqualTo(ask.ledger.overwrites);
+        }
+        if (upload.resumable()) {
+            settle(ask, "upload " + upload.id());
+        } else if (binding.base == null && !options.dryRun()) {
+            binding.base = upload.base();
+        }
+        ask.openings.add(new Ask.Opening(upload.id(), upload.base(), upload.overwrite()));
+    }
+
+    private void moved(Ledger ledger, Pointer pointer) {
+        Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
+        Table table = new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
+        List<FileRef> files = new ArrayList<>(List.of(pointer.snapshot(), snapshot.base()));
+        table.layers().forEach(layer -> files.addAll(layer.files().files()));
+        Saved before = current.put(ledger.name, new Saved(ledger, table, files));
+        retained.put(pointer.snapshot(), current.get(ledger.name));
+        if (snapshot.version() != ledger.now().version()) {
+            assertThat(snapshot.version()).isEqualTo(ledger.now().version() + 1);
+            snapshot.commit().tokens().forEach(token -> commit(asks.get(token), snapshot));
+            checkSpelling(ledger, before == null ? null : before.table().base().schema(), table);
+        } else if (before != null) {
+            retained.remove(before.files().getFirst());
+        }
+        Model model = ledger.now();
+        assertThat(List.of(pointer.version(), pointer.exists())).isEqualTo(List.of(model.version(), model.exists()));
+        assertThat(Math.max(snapshot.edits().size(), snapshot.outcomes().size()))
+                .as(
+                        "%d runs of edits and %d of outcomes",
+                        snapshot.edits().size(), snapshot.outcomes().size())
+                .isLessThanOrEqualTo(MAX_RUNS);
+        if (table.exists()) {
+            model.checkSchema(table.schema());
+            assertThat(rowsOf(table))
+                    .as("%s as saved at version %d", ledger.name, model.version())
+                    .isEqualTo(model.rows());
+        }
+    }
+
+    /** An upload leaves the order and spelling of the columns, unless it began before there was a table. */
+    private void checkSpelling(Ledger ledger, Schema before, Table table) {
+        Commit commit = table.snapshot().commit();
+        if (!Objects.equals(before, table.base().schema())) {
+            ledger.columnsChangedAt = table.version();
+        }
+        if (commit.kind() == Commit.Kind.REPLACE
+                && ledger.at(opened.get(commit.upload()).base()).exists()) {
+            List<String> columns = table.schema().columns();
+            List<String> staying = before.columns().stream()
+                    .filter(column -> Schema.indexOf(columns, column) >= 0)
+                    .toList();
+            assertThat(columns.subList(0, staying.size())).isEqualTo(staying);
+        }
+    }
+
+    private void commit(Ask ask, Snapshot snapshot) {
+        Ledger ledger = ask.ledger;
+        Model now = ledger.now();
+        Commit commit = snapshot.commit();
+        cluster.world.note("audit", "version " + snapshot.version() + " is " + ask.caller.token());
+        Meeting meeting = null;
+        Model next;
+        try {
+            next = switch (ask.intent) {
+                case Batch batch -> now.edit(snapshot.version(), batch.steps());
+                case Intent.Create(Model shape) -> now.exists() ? null : now.create(shape);
+                case Intent.Drop _ -> now.exists() ? now.drop() : null;
+                case Intent.Replace _, Intent.Restore _ -> {
+                    meeting = meet(ask, commit.upload());
+                    yield meeting.result;
+                }
+            };
+        } catch (AlmanacException e) {
+            throw new AssertionError("committed, though " + e.code() + " was due: " + ask, e);
+        }
+        assertThat(next).as("what %s should have made", ask).isNotNull();
+        if (!("upload " + commit.upload()).equals(ask.binding.outcome) && isRemembered(ask.binding)) {
+            settle(ask, "version " + snapshot.version());
+        }
+        ask.commits.add(snapshot.version());
+        List<Edit> edits = ask.intent instanceof Batch batch ? batch.edits() : List.of();
+        long since =
+                Math.max(ask.binding.sinceMillis, ledger.stepOf(now.version()).sinceMillis());
+        ledger.add(new Ledger.Step(next, commit.kind(), edits, meeting, cluster.world.nowMillis(), since));
+    }
+
+    private Meeting meet(Ask ask, long upload) {
+        Ask.Opening opening = ask.openings.stream()
+                .filter(open -> open.upload() == upload)
+                .findFirst()
+                .orElseThrow();
+        Ledger.Verdict verdict = ask.ledger.judge(ask, opening.base(), opening.overwrite(), ask.ledger.lastStep());
+        assertThat(ask.isDryRun()).as("a dry run commits").isFalse();
+        assertThat(verdict.must())
+                .as("what stands against the commit of %s", ask)
+                .isEmpty();
+        return verdict.meeting();
+    }
+
+    /** Reads each file whole and lays the layers over each other, so that it shares no merging with the engine. */
+    private Map<String, Map<String, String>> rowsOf(Table table) {
+        Map<String, Map<String, String>> rows = new TreeMap<>();
+        for (Layer layer : table.layers().reversed()) {
+            for (FileRef file : layer.files().files()) {
+                byte[] bytes = cluster.objects.read(file);
+                Decoder records = new Decoder(bytes, layer.layoutOf(file).recordsOffset());
+                for (int row = 0; row < file.rows(); row++) {
+                    int keyLength = records.count();
+                    int valueLength = records.count();
+                    int end = records.position() + keyLength + valueLength;
+                    byte[] cells = new Value(layer.kind(), Arrays.copyOfRange(bytes, end - valueLength, end)).cells();
+                    rows.compute(
+                            new String(bytes, records.position(), keyLength, UTF_8),
+                            (_, _) -> cells == null ? null : Model.row(table.schema(), Cells.decode(cells)));
+                    records = new Decoder(bytes, end);
+                }
+            }
+        }
+        return rows;
+    }
+
+    private void forgetExpired() {
+        retained.values()
+                .removeIf(saved -> saved.ledger().mayHaveExpired(saved.table().version()));
+    }
+
+    private void checkNothingOwedIsGone() {
+        forgetExpired();
+        Set<FileRef> owed = new HashSet<>();
+        retained.values().forEach(saved -> owed.addAll(saved.files()));
+        pinned.values().forEach(saved -> owed.addAll(saved.files()));
+        current.values().forEach(saved -> owed.addAll(saved.table().snapshot().files()));
+        owed.forEach(cluster.objects::read);
+    }
+}

@@ -1,0 +1,75 @@
+package almanac.engine.simulation;
+
+import almanac.engine.Role;
+import almanac.engine.Settings;
+import almanac.engine.cluster.Member;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Seven real engines on fakes of their ports. */
+final class Cluster {
+    static final List<Member> MEMBERS = List.of(
+            new Member("commit-1", List.of(Role.COMMIT)),
+            new Member("commit-2", List.of(Role.COMMIT)),
+            new Member("build-1", List.of(Role.BUILD)),
+            new Member("build-2", List.of(Role.BUILD)),
+            new Member("serve-1", List.of(Role.SERVE)),
+            new Member("serve-2", List.of(Role.SERVE)),
+            new Member("serve-3", List.of(Role.SERVE)));
+
+    /** The process of the clients and of the test itself, which never fails. */
+    final Life outside;
+
+    final World world;
+    final Settings settings;
+    final int rowsPerFile;
+    final Network network;
+    final FakePointers pointers;
+    final FakeObjects objects;
+    final List<Machine> machines;
+
+    /** Returns once all nodes are ready. */
+    Cluster(Life outside, Settings settings, int rowsPerFile) {
+        this.outside = outside;
+        this.world = outside.world;
+        this.settings = settings;
+        this.rowsPerFile = rowsPerFile;
+        network = new Network(world);
+        pointers = new FakePointers(world, network);
+        objects = new FakeObjects(world, network);
+        machines = MEMBERS.stream().map(member -> new Machine(this, member)).toList();
+        machines.forEach(Machine::start);
+        within(5000, "all nodes are ready", () -> machines.stream().allMatch(machine -> machine.engine.isReady()));
+    }
+
+    Machine machine(String id) {
+        for (Machine machine : machines) {
+            if (machine.id.equals(id)) {
+                return machine;
+            }
+        }
+        throw new AssertionError("there is no node " + id);
+    }
+
+    List<Machine> with(Role role) {
+        return machines.stream().filter(machine -> machine.role == role).toList();
+    }
+
+    /** The nodes and the two stores. */
+    List<String> endpoints() {
+        return Stream.concat(MEMBERS.stream().map(Member::id), Stream.of(Network.STORE, Network.POINTER))
+                .toList();
+    }
+
+    /** Lets simulated time pass until the condition holds. */
+    void within(long millis, String what, BooleanSupplier condition) {
+        long deadline = world.nowMillis() + millis;
+        while (!condition.getAsBoolean()) {
+            if (world.nowMillis() > deadline) {
+                throw new AssertionError("not within " + millis + " ms: " + what);
+            }
+            outside.sleep(5);
+        }
+    }
+}

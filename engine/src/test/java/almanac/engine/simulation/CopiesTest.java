@@ -1,0 +1,116 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.SHORT_HISTORY_MILLIS;
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Role;
+import almanac.engine.port.PointerStore;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.engine.serve.Staging;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.upload.UploadResult;
+import almanac.format.Address;
+import almanac.format.FileRef;
+import almanac.format.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class CopiesTest {
+    @Test
+    void copyCutOffForLongerThanTheHistorySaysSoAndThenJumpsToTheLatest() {
+        Scene.large(scene -> {
+            Machine away = scene.cluster.machine("serve-1");
+            scene.replace("", file(40, "1"));
+            scene.awaitCopy(away);
+            scene.isolate(away);
+            List<String> firstFiles = scene.cluster.objects.names("base/");
+            scene.replace("", file(40, "2"));
+            scene.put("k0", "a=3");
+            scene.outside.sleep(4 * SHORT_HISTORY_MILLIS);
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(firstFiles);
+            assertThat(Scene.copy(away, "k0")).returns(1L, Answer::version).returns(true, Answer::stale);
+            Lookups.Lookup withToken = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 3, 2000);
+            assertRefused(
+                    ErrorCode.VERSION_NOT_REACHED,
+                    () -> scene.outside.await(
+                            away.serve(engine -> engine.lookups().lookup(withToken))));
+            scene.reconnect(away);
+            scene.awaitCopy(away);
+            assertThat(Scene.copy(away, "k0").rows().cells(0)).containsExactly("3");
+            scene.settle();
+        });
+    }
+
+    @Test
+    void copyKilledInMidDownloadFetchesOnlyTheRest() {
+        Scene.large(scene -> {
+            Machine killed = scene.cluster.machine("serve-1");
+            Predicate<Network.Message> download =
+                    starting("stream").and(message -> message.from().equals(killed.id));
+            Network.Hold rest = scene.network.holdRequests(
+                    download.and(message -> (int) ObjectNames.sequence(message.what()) >= 3));
+            scene.replace("", file(64, "a value that fills the file"));
+            scene.cluster.within(1000, "three files have arrived", () -> killed.files.size() == 3);
+            killed.crash();
+            rest.stop();
+            List<Network.Message> sent = new ArrayList<>();
+            scene.network.watch(sent::add);
+            killed.start();
+            scene.awaitCopy(killed);
+            assertThat(killed.files).hasSize(8);
+            assertThat(sent).filteredOn(download).hasSize(5);
+        });
+    }
+
+    @Test
+    void restartedCopyAnswersNothingUntilItHasPassedABarrier() {
+        Scene.large(scene -> {
+            Machine restarted = scene.cluster.machine("serve-1");
+            scene.replace("", file(40, "1"));
+            restarted.crash();
+            Network.Hold barriers = scene.network.holdRequests(
+                    starting("barrier").and(message -> message.from().equals(restarted.id)));
+            restarted.start();
+            scene.outside.sleep(3000);
+            assertThat(Scene.copy(restarted, "k0")).isNull();
+            barriers.release();
+            scene.awaitCopy(restarted);
+        });
+    }
+
+    @Test
+    void editsReachCopiesWhileAnUploadIsStaged() {
+        Scene.large(scene -> {
+            scene.replace("", file(40, "1"));
+            Network.Hold downloads = scene.network.holdRequests(starting("stream base/"));
+            CompletableFuture<UploadResult> upload =
+                    scene.outside.spawn(scene.open("", file(40, "a value that fills the file"))::finish);
+            scene.cluster.within(1000, "the copies are fetching", () -> downloads.count() > 0);
+            scene.put("k0", "a=mine");
+            scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
+            assertThat(upload).isNotDone();
+            downloads.release();
+            assertThat(scene.outside.await(upload).edits().rebased()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void callToStageAFileThatIsGoneIsNoInternalError() {
+        Scene.large(scene -> {
+            FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1);
+            Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), gone);
+            assertRefused(
+                    ErrorCode.UNAVAILABLE,
+                    () -> scene.call(engine -> engine.node().members().call("serve-1", late, 1000)));
+        });
+    }
+}

@@ -1,0 +1,70 @@
+package almanac.engine.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.Body;
+import almanac.engine.port.RowSorter;
+import almanac.engine.upload.UploadOptions;
+import almanac.format.Schema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** A file to upload. Its rows are by column name in lower case. If it is {@code ragged}, its last line is too long. */
+record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) {
+    String text() {
+        StringBuilder text = new StringBuilder(String.join(",", header)).append('\n');
+        for (Map<String, String> row : rows) {
+            text.append(header.stream()
+                            .map(column -> row.get(Schema.fold(column)))
+                            .collect(Collectors.joining(",")))
+                    .append('\n');
+        }
+        return text + (ragged ? "x,".repeat(header.size()) + "x\n" : "");
+    }
+
+    /** The table that the parts hold. Throws their refusal if they have one. */
+    static Model read(List<Csv> parts, String key, UploadOptions options) {
+        if (parts.stream().anyMatch(Csv::ragged)) {
+            throw ErrorCode.INVALID_CSV.because("");
+        }
+        Set<String> columns = new TreeSet<>();
+        parts.getFirst().header().forEach(column -> columns.add(Schema.fold(column)));
+        columns.remove(key);
+        Map<String, Map<String, String>> rows = new TreeMap<>();
+        for (Map<String, String> line :
+                parts.stream().flatMap(part -> part.rows().stream()).toList()) {
+            rows.merge(line.get(key), Model.project(line, columns), (first, last) -> {
+                if (!first.equals(last) && options.duplicates() == RowSorter.Duplicates.REFUSE) {
+                    throw ErrorCode.DUPLICATE_KEY.because("");
+                }
+                return options.duplicates() == RowSorter.Duplicates.LAST ? last : first;
+            });
+        }
+        if (rows.isEmpty() && !options.allowEmpty()) {
+            throw ErrorCode.EMPTY_UPLOAD.because("");
+        }
+        return Model.of(key, columns, rows);
+    }
+
+    /** The text in a few pieces, with a pause before each. If it is {@code cut}, the connection breaks on the way. */
+    Body body(Life sender, long pauseMillis, boolean cut) {
+        byte[] bytes = text().getBytes(UTF_8);
+        Dice dice = sender.world.dice;
+        int end = cut ? dice.below(bytes.length + 1) : bytes.length;
+        int[] sent = {0};
+        return () -> sender.timer(dice.between(0, pauseMillis)).thenApply(_ -> {
+            if (cut && sent[0] == end) {
+                throw ErrorCode.REQUEST_TIMEOUT.because("The connection was cut.");
+            }
+            int from = sent[0];
+            sent[0] = Math.min(end, from + 1 + dice.below(bytes.length));
+            return Arrays.copyOfRange(bytes, from, sent[0]);
+        });
+    }
+}

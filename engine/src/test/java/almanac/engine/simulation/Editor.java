@@ -1,0 +1,101 @@
+package almanac.engine.simulation;
+
+import almanac.engine.Engine;
+import almanac.engine.commit.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A client that makes, edits, configures and drops tables. */
+final class Editor {
+    private final Workload work;
+    private final Dice dice;
+
+    Editor(Workload work) {
+        this.work = work;
+        this.dice = work.dice;
+    }
+
+    void step() {
+        Ledger ledger = work.anyTable();
+        if (dice.chance(ledger.now().exists() ? 0.01 : 0.2)) {
+            create(ledger);
+        } else if (dice.chance(0.006)) {
+            Ask ask = work.auditor.ask(ledger, new Intent.Drop());
+            send("drop", ask, engine -> engine.tables().drop(ask.table(), ask.caller));
+        } else if (dice.chance(0.015)) {
+            configure(ledger);
+        } else {
+            edit(ledger);
+        }
+    }
+
+    private void create(Ledger ledger) {
+        Model shape = work.shapeFor(ledger.now());
+        List<String> columns = work.headerFor(shape);
+        Ask ask = work.auditor.ask(ledger, new Intent.Create(shape));
+        send("create", ask, engine -> engine.tables().create(ask.table(), ask.caller, shape.key(), columns));
+    }
+
+    private void configure(Ledger ledger) {
+        int copies = dice.oneOf(1, 2, 3, 3, 5);
+        boolean overwrite = dice.chance(0.2);
+        work.client.once(
+                "configure",
+                work.cluster.machines,
+                engine -> engine.tables().configure(ledger.name, copies, overwrite),
+                work.readers.notFoundOnlyIfAbsent(ledger));
+    }
+
+    private void edit(Ledger ledger) {
+        List<Batch.Step> steps = new ArrayList<>();
+        for (long count = dice.chance(0.8) ? 1 : dice.spread(20); count > 0; count--) {
+            steps.add(anyEdit(ledger, steps.isEmpty()));
+        }
+        Ask earlier = work.recentAsk(ledger);
+        boolean reusesKey = earlier != null && dice.chance(0.02);
+        if (reusesKey) {
+            steps.add(new Batch.Step(Edit.of(Edit.Op.DELETE, work.uniqueKey(), Map.of()), null));
+        }
+        Batch batch = new Batch(steps);
+        Ask ask = reusesKey ? work.auditor.ask(ledger, earlier.binding, batch) : work.auditor.ask(ledger, batch);
+        send("edit", ask, engine -> engine.tables().edit(ask.table(), ask.caller, batch.edits()));
+    }
+
+    /** Only the first edit of a batch is likely to fail, so that long batches commit too. */
+    private Batch.Step anyEdit(Ledger ledger, boolean isFirst) {
+        Model table = ledger.now();
+        String key = work.anyKey();
+        Map<String, String> row = table.rows().get(key);
+        Edit.Op op = dice.oneOf(Edit.Op.PUT, Edit.Op.PATCH, Edit.Op.PATCH, Edit.Op.DELETE);
+        op = op == Edit.Op.PATCH && row == null && !(isFirst && dice.chance(0.2)) ? Edit.Op.PUT : op;
+        Map<String, String> cells = new TreeMap<>();
+        for (String column : dice.chance(0.01) ? Workload.COLUMNS : table.columns()) {
+            if (op != Edit.Op.DELETE && dice.chance(op == Edit.Op.PUT ? 0.7 : 0.4)) {
+                cells.put(column, work.anyValue());
+            }
+        }
+        if (!isFirst || dice.chance(0.8)) {
+            return new Batch.Step(Edit.of(op, key, cells), null);
+        }
+        Readers.Seen seen = work.readers.lastSeen(ledger);
+        if (seen == null || dice.chance(0.4)) {
+            boolean ifAbsent = dice.chance(0.5);
+            return new Batch.Step(new Edit(op, key, cells, ifAbsent ? null : List.of("*"), ifAbsent), null);
+        }
+        return new Batch.Step(new Edit(op, seen.key(), cells, List.of(seen.etag()), false), seen);
+    }
+
+    private void send(String verb, Ask ask, Function<Engine, Long> request) {
+        work.remember(ask);
+        work.client.write(verb + " " + ask.caller.token(), work.cluster.machines, request, reply -> {
+            if (reply.refusal() == null) {
+                work.replies.committed(ask, reply.value());
+            } else {
+                work.replies.refused(ask, reply.refusal());
+            }
+        });
+    }
+}

@@ -1,0 +1,51 @@
+package almanac.engine.simulation;
+
+import almanac.engine.history.Reads;
+import almanac.format.Cells;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The reader of an export, which pauses after each piece. */
+final class Export implements Reads.Output {
+    final List<Map<String, String>> rows = new ArrayList<>();
+    long version;
+
+    /** Null until the export begins. */
+    Schema schema;
+
+    private final Life reader;
+    private final long pauseMillis;
+
+    Export(Life reader, long pauseMillis) {
+        this.reader = reader;
+        this.pauseMillis = pauseMillis;
+    }
+
+    @Override
+    public void begin(long exported, Schema columns) {
+        version = exported;
+        schema = columns;
+    }
+
+    @Override
+    public byte[] format(Schema columns, List<byte[]> keys, List<byte[]> cells) {
+        Encoder out = new Encoder();
+        for (int row = 0; row < keys.size(); row++) {
+            out.bytes(keys.get(row)).bytes(cells.get(row));
+        }
+        return out.toBytes();
+    }
+
+    @Override
+    public CompletableFuture<?> write(byte[] formatted) {
+        for (Decoder in = new Decoder(formatted); in.hasMore(); ) {
+            rows.add(schema.named(in.text(), Cells.decode(in.bytes())));
+        }
+        return reader.timer(pauseMillis);
+    }
+}

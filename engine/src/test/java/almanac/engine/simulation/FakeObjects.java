@@ -1,0 +1,176 @@
+package almanac.engine.simulation;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import almanac.format.FileRef;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The object store. Besides saved objects it has frail ones, as if on one replica only: what a failed put left, or what
+ * came back after its deletion. Those are listed, can't always be read, and may vanish.
+ */
+final class FakeObjects {
+    private static final long TIMEOUT_MILLIS = 5000;
+    private static final long HAUNT_MILLIS = 8000;
+
+    boolean hasRoom = true;
+    private final World world;
+    private final Network network;
+    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final Set<String> frail = new HashSet<>();
+    private final List<Runnable> deletionWatchers = new ArrayList<>();
+
+    FakeObjects(World world, Network network) {
+        this.world = world;
+        this.network = network;
+    }
+
+    void afterEachDeletion(Runnable watcher) {
+        deletionWatchers.add(watcher);
+    }
+
+    List<String> names(String prefix) {
+        return objects.tailMap(prefix).keySet().stream()
+                .takeWhile(name -> name.startsWith(prefix))
+                .toList();
+    }
+
+    /** A file's bytes, at once. It is a violation if they aren't saved for good. */
+    byte[] read(FileRef file) {
+        byte[] bytes = switch (file.address()) {
+            case Address.Inline _ -> throw new AssertionError("a saved snapshot names a file that was never stored");
+            case Address.Stored stored -> saved(ObjectNames.of(stored), 0, file);
+            case Address.Packed(long claim, int pack, int offset) ->
+                isSaved(ObjectNames.segment(claim))
+                        ? saved(ObjectNames.segment(claim), pack + offset, file)
+                        : saved(ObjectNames.pack(claim, pack), offset, file);
+        };
+        file.verify(MemorySegment.ofArray(bytes));
+        return bytes;
+    }
+
+    ObjectStore portOf(Life life) {
+        return new ObjectStore() {
+            @Override
+            public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+                return call("put " + name, () -> store(name, content));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
+                return call("get " + name, () -> range(name, (int) offset, length));
+            }
+
+            @Override
+            public CompletableFuture<Void> stream(String name, long length, Sink sink) {
+                return call("stream " + name, () -> range(name, 0, (int) length))
+                        .thenAccept(bytes -> sink.accept(0, ByteBuffer.wrap(bytes)));
+            }
+
+            @Override
+            public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
+                return call(
+                        "list " + prefix,
+                        () -> names(prefix).stream()
+                                .filter(name -> name.compareTo(after) > 0 && (isSaved(name) || world.dice.chance(0.8)))
+                                .limit(Math.min(limit, world.dice.oneOf(20, limit)))
+                                .map(name -> new Listed(name, objects.get(name).length))
+                                .toList());
+            }
+
+            @Override
+            public CompletableFuture<Void> delete(List<String> names) {
+                return call("delete " + String.join(" ", names), () -> remove(names));
+            }
+
+            @Override
+            public boolean hasRoomForUploads() {
+                return hasRoom;
+            }
+
+            private <T> CompletableFuture<T> call(String what, Supplier<T> effect) {
+                return network.call(life, Network.STORE, what, TIMEOUT_MILLIS, reply -> {
+                    try {
+                        reply.complete(effect.get());
+                    } catch (AlmanacException | MissingObjectException e) {
+                        reply.completeExceptionally(e);
+                    }
+                });
+            }
+        };
+    }
+
+    private boolean isSaved(String name) {
+        return objects.containsKey(name) && !frail.contains(name);
+    }
+
+    private byte[] saved(String name, int offset, FileRef file) {
+        if (!isSaved(name)) {
+            throw new AssertionError("the object " + name + " is needed, but isn't saved");
+        }
+        return Arrays.copyOfRange(objects.get(name), offset, offset + file.length());
+    }
+
+    private Void store(String name, byte[] content) {
+        if (world.dice.chance(network.weather.lost())) {
+            haunt(name, content);
+            throw Network.unavailable("a replica");
+        }
+        if (!objects.containsKey(name) || world.dice.chance(0.5)) {
+            objects.put(name, content);
+        }
+        frail.remove(name);
+        return null;
+    }
+
+    private byte[] range(String name, int offset, int length) {
+        byte[] content = objects.get(name);
+        if (content == null || (frail.contains(name) && world.dice.chance(0.3))) {
+            throw new MissingObjectException(name);
+        }
+        if (offset + length > content.length) {
+            // What a segment that was folded anew from packs that came back does to a reader of expired history.
+            throw new MissingObjectException(name);
+        }
+        return Arrays.copyOfRange(content, offset, offset + length);
+    }
+
+    private Void remove(List<String> names) {
+        for (String name : names) {
+            byte[] content = objects.remove(name);
+            frail.remove(name);
+            if (content != null && world.dice.chance(network.weather.haunted())) {
+                world.after(1000 * world.dice.spread(HAUNT_MILLIS), () -> haunt(name, content));
+            }
+        }
+        deletionWatchers.forEach(Runnable::run);
+        return null;
+    }
+
+    private void haunt(String name, byte[] content) {
+        if (objects.putIfAbsent(name, content) != null) {
+            return;
+        }
+        world.note(Network.STORE, "has one replica of " + name);
+        frail.add(name);
+        world.after(1000 * world.dice.spread(HAUNT_MILLIS), () -> {
+            // It is either repaired or lost.
+            if (frail.remove(name) && world.dice.chance(0.5)) {
+                objects.remove(name);
+            }
+        });
+    }
+}

@@ -1,0 +1,148 @@
+package almanac.engine.simulation;
+
+import almanac.engine.catalog.Family;
+import almanac.engine.port.PointerStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** The pointer store: one map with its log. */
+final class FakePointers {
+    private static final long TIMEOUT_MILLIS = 2000;
+    private static final long POLL_MILLIS = 500;
+
+    /** Whether every swap is sent twice, and answered for the second time. */
+    boolean resends;
+
+    private final World world;
+    private final Network network;
+    private final NavigableMap<String, PointerStore.Change> map = new TreeMap<>();
+    private final List<List<PointerStore.Change>> log = new ArrayList<>();
+    private final List<Long> appliedMillis = new ArrayList<>();
+    private final List<Consumer<List<PointerStore.Change>>> watchers = new ArrayList<>();
+    private List<Runnable> polls = new ArrayList<>();
+
+    FakePointers(World world, Network network) {
+        this.world = world;
+        this.network = network;
+    }
+
+    /** The watcher sees the changes of each swap at the moment that it applies. */
+    void watch(Consumer<List<PointerStore.Change>> watcher) {
+        watchers.add(watcher);
+    }
+
+    long revision() {
+        return log.size();
+    }
+
+    /** The last moment at which a revision was the latest. */
+    long currentUntilMillis(long revision) {
+        return revision >= revision() ? world.nowMillis() : appliedMillis.get((int) revision);
+    }
+
+    <T> T get(Family<T> family, String name) {
+        PointerStore.Change record = map.get(family.key(name));
+        return record == null ? null : family.decoder().apply(record.value());
+    }
+
+    List<String> names(Family<?> family) {
+        return map.tailMap(family.prefix()).keySet().stream()
+                .takeWhile(key -> key.startsWith(family.prefix()))
+                .map(key -> key.substring(family.prefix().length()))
+                .toList();
+    }
+
+    long generation(String key) {
+        return map.containsKey(key) ? map.get(key).generation() : 0;
+    }
+
+    PointerStore portOf(Life life) {
+        return new PointerStore() {
+            @Override
+            public CompletableFuture<List<SwapResult>> swap(List<Swap> swaps) {
+                String keys = swaps.stream()
+                        .flatMap(swap -> swap.updates().stream())
+                        .map(Update::key)
+                        .collect(Collectors.joining(" "));
+                return network.<List<SwapResult>>call(
+                                life, Network.POINTER, "swap " + keys, TIMEOUT_MILLIS, reply -> receive(swaps, reply))
+                        .exceptionally(_ -> Collections.nCopies(swaps.size(), new SwapResult.Unknown("no reply")));
+            }
+
+            @Override
+            public CompletableFuture<Long> barrier() {
+                return network.call(
+                        life, Network.POINTER, "barrier", TIMEOUT_MILLIS, reply -> reply.complete(revision()));
+            }
+
+            @Override
+            public CompletableFuture<Changes> changesAfter(long revision) {
+                return network.call(life, Network.POINTER, "feed", TIMEOUT_MILLIS, reply -> poll(revision, reply));
+            }
+        };
+    }
+
+    private void receive(List<PointerStore.Swap> swaps, CompletableFuture<List<PointerStore.SwapResult>> reply) {
+        List<PointerStore.SwapResult> results = swaps.stream().map(this::apply).toList();
+        if (resends || world.dice.chance(network.weather.repeated())) {
+            world.after(
+                    network.delay(),
+                    () -> reply.complete(swaps.stream().map(this::apply).toList()));
+        } else {
+            reply.complete(results);
+        }
+    }
+
+    private PointerStore.SwapResult apply(PointerStore.Swap swap) {
+        if (!swap.conditions().stream().allMatch(condition -> generation(condition.key()) == condition.generation())) {
+            return new PointerStore.SwapResult.Conflict(revision());
+        }
+        long next = revision() + 1;
+        List<PointerStore.Change> changes = swap.updates().stream()
+                .map(update -> new PointerStore.Change(update.key(), next, update.value()))
+                .toList();
+        for (PointerStore.Change change : changes) {
+            world.note(Network.POINTER, next + (change.value() == null ? " deletes " : " writes ") + change.key());
+            map.compute(change.key(), (_, _) -> change.value() == null ? null : change);
+        }
+        log.add(changes);
+        appliedMillis.add(world.nowMillis());
+        watchers.forEach(watcher -> watcher.accept(changes));
+        List<Runnable> waiting = polls;
+        polls = new ArrayList<>();
+        waiting.forEach(answer -> world.after(0, answer));
+        return new PointerStore.SwapResult.Applied(next);
+    }
+
+    private void poll(long after, CompletableFuture<PointerStore.Changes> reply) {
+        Runnable answer = () -> {
+            if (!reply.isDone()) {
+                reply.complete(changesAfter(after));
+            }
+        };
+        if (world.dice.chance(network.weather.feed() / 4)) {
+            world.after(1000 * world.dice.spread(1500), answer);
+        } else if (after < revision()) {
+            answer.run();
+        } else {
+            polls.add(answer);
+            world.after(1000 * POLL_MILLIS, answer);
+        }
+    }
+
+    private PointerStore.Changes changesAfter(long after) {
+        if (after == 0 || world.dice.chance(network.weather.feed())) {
+            return new PointerStore.Changes(revision(), true, List.copyOf(map.values()));
+        }
+        long through = world.dice.chance(network.weather.feed()) ? world.dice.between(after, revision()) : revision();
+        List<PointerStore.Change> changes = new ArrayList<>();
+        log.subList((int) after, (int) through).forEach(changes::addAll);
+        return new PointerStore.Changes(through, false, changes);
+    }
+}

@@ -1,0 +1,209 @@
+package almanac.engine.simulation;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.commit.Edit;
+import almanac.engine.upload.UploadOptions;
+import almanac.format.Commit;
+import almanac.format.Schema;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The one history of a table, as the model has it. */
+final class Ledger {
+    /**
+     * The table after one request. Edits that share a version have a step each.
+     *
+     * @param sinceMillis the moment from which the age of this step counts
+     * @param meeting null unless it is an upload or a restore
+     */
+    record Step(Model table, Commit.Kind kind, List<Edit> edits, Meeting meeting, long atMillis, long sinceMillis) {}
+
+    /** Why an upload can't commit, and what else it might be told. */
+    record Verdict(Set<ErrorCode> must, Set<ErrorCode> may, Meeting meeting) {}
+
+    final TableName name;
+
+    /** What the table's default for {@code overwrite_edits} is, and the last moment at which it was the other. */
+    boolean overwrites;
+
+    long overwritesSinceMillis = -1;
+
+    /** The last version at which the columns, their order or their spelling changed. */
+    long columnsChangedAt;
+
+    private final Cluster cluster;
+    private final List<Step> steps =
+            new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, 0, 0)));
+    private final List<Integer> lastStepOfVersion = new ArrayList<>(List.of(0));
+
+    /** The versions that ended a base. */
+    private final List<Long> replacements = new ArrayList<>();
+
+    Ledger(Cluster cluster, TableName name) {
+        this.cluster = cluster;
+        this.name = name;
+    }
+
+    Model now() {
+        return steps.getLast().table();
+    }
+
+    int lastStep() {
+        return steps.size() - 1;
+    }
+
+    int lastStepOf(long version) {
+        return lastStepOfVersion.get((int) version);
+    }
+
+    Model at(long version) {
+        return stepOf(version).table();
+    }
+
+    Step stepOf(long version) {
+        if (version > now().version()) {
+            throw new AssertionError(name + " shows version " + version + ", which was never committed");
+        }
+        return steps.get(lastStepOf(version));
+    }
+
+    /** Each state from a step until now. */
+    Stream<Model> since(int step) {
+        return steps.subList(step, steps.size()).stream().map(Step::table);
+    }
+
+    long versionAt(long millis) {
+        int step = lastStep();
+        while (step > 0 && steps.get(step).atMillis() >= millis) {
+            step--;
+        }
+        return steps.get(step).table().version();
+    }
+
+    List<Edit> editsOf(long version) {
+        return editsBetween(version - 1, lastStepOf(version));
+    }
+
+    void add(Step step) {
+        long version = step.table().version();
+        if (step.table().replacedAt() == version && now().exists()) {
+            replacements.add(version);
+        }
+        steps.add(step);
+        if (version < lastStepOfVersion.size()) {
+            lastStepOfVersion.removeLast();
+        }
+        lastStepOfVersion.add(lastStep());
+    }
+
+    /** Whether the promise to keep a version's rows has run out. */
+    boolean mayHaveExpired(long version) {
+        if (version >= now().version()) {
+            return false;
+        }
+        long after = at(version).exists() ? version : version - 1;
+        return changesMayHaveExpired(version)
+                || replacements.stream().filter(ended -> ended > after).count() > cluster.settings.pastUploads();
+    }
+
+    /** Whether the promise to keep the commit after a version has run out. */
+    boolean changesMayHaveExpired(long after) {
+        return after < now().version() && isOlderThanHistory(stepOf(after + 1).sinceMillis());
+    }
+
+    boolean isOlderThanHistory(long sinceMillis) {
+        return cluster.world.nowMillis() - sinceMillis >= cluster.settings.historyMillis();
+    }
+
+    /** What the documented rules say of an upload or a restore that meets the table at a step. */
+    Verdict judge(Ask ask, long base, boolean overwrite, int step) {
+        Model table = steps.get(step).table();
+        UploadOptions options = ask.options();
+        Verdict verdict = new Verdict(EnumSet.noneOf(ErrorCode.class), EnumSet.noneOf(ErrorCode.class), null);
+        if (base > table.version()) {
+            verdict.must().add(ErrorCode.INVALID_BASE);
+            return verdict;
+        }
+        boolean refuses = options.refuse() == null ? options.base() != null : options.refuse();
+        if (table.replacedAt() > base || (refuses && table.version() > base)) {
+            verdict.must().add(ErrorCode.CONFLICT);
+        }
+        if (!options.create() && !table.exists()) {
+            verdict.must().add(ErrorCode.TABLE_NOT_FOUND);
+        }
+        if (mayHaveExpired(base)
+                || (ask.intent instanceof Intent.Restore restore && mayHaveExpired(restore.version()))) {
+            verdict.may().add(ErrorCode.VERSION_EXPIRED);
+        }
+        judgeColumns(ask, base, table, verdict);
+        Model incoming;
+        try {
+            incoming = incoming(ask, table);
+        } catch (AlmanacException e) {
+            verdict.must().add(e.code());
+            return verdict;
+        }
+        if (!verdict.must().isEmpty()) {
+            return verdict;
+        }
+        Meeting meeting = new Meeting(at(base), editsBetween(base, step), table, incoming, overwrite);
+        if (meeting.mayConflict) {
+            (meeting.mustConflict ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
+        }
+        return new Verdict(verdict.must(), verdict.may(), meeting);
+    }
+
+    private void judgeColumns(Ask ask, long base, Model table, Verdict verdict) {
+        if (!table.exists()) {
+            return;
+        }
+        if (ask.intent instanceof Intent.Replace(UploadOptions options, String key, List<Csv> parts)) {
+            Set<String> header =
+                    parts.getFirst().header().stream().map(Schema::fold).collect(Collectors.toCollection(TreeSet::new));
+            header.remove(key);
+            if (!key.equals(table.key())) {
+                verdict.must().add(ErrorCode.CONFLICT);
+            }
+            if (!options.allowSchemaChange() && !(key.equals(table.key()) && header.equals(table.columns()))) {
+                verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
+            }
+        } else if (ask.intent instanceof Intent.Restore restore && restore.version() <= table.version()) {
+            Model source = at(restore.version());
+            if (source.exists() && !source.key().equals(table.key()) && table.version() > base) {
+                verdict.must().add(ErrorCode.CONFLICT);
+            }
+        }
+    }
+
+    private Model incoming(Ask ask, Model table) {
+        if (ask.intent instanceof Intent.Replace replace) {
+            return Csv.read(replace.parts(), replace.key(), replace.options());
+        }
+        Intent.Restore restore = (Intent.Restore) ask.intent;
+        if (table.version() > 0 && restore.version() > table.version()) {
+            throw ErrorCode.VERSION_NOT_FOUND.because("");
+        }
+        if (table.version() > 0 && at(restore.version()).exists()) {
+            return at(restore.version());
+        }
+        if (restore.isUndo()) {
+            return Model.of(table.key(), table.columns(), Map.of());
+        }
+        throw ErrorCode.TABLE_NOT_FOUND.because("");
+    }
+
+    private List<Edit> editsBetween(long version, int throughStep) {
+        int from = Math.min(lastStepOf(version), throughStep);
+        return steps.subList(from + 1, throughStep + 1).stream()
+                .flatMap(step -> step.edits().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,136 @@
+package almanac.engine.simulation;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+
+/** A process from its start to its crash, and the scheduler of its tasks. */
+final class Life implements Scheduler {
+    final World world;
+    final String id;
+
+    /** Completes at the crash. */
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+
+    /** The longest that heavy work takes, and that a task which could run is kept waiting. */
+    long computeMicros = 300;
+
+    long jitterMicros;
+
+    long wallOffsetMillis = 1_800_000_000_000L;
+    private final long monotonicOffsetMillis;
+    private long pausedUntilMicros;
+
+    Life(World world, String id) {
+        this.world = world;
+        this.id = id;
+        this.monotonicOffsetMillis = world.dice.between(-1_000_000_000, 1_000_000_000);
+    }
+
+    boolean isAlive() {
+        return !end.isDone();
+    }
+
+    boolean isPaused() {
+        return pausedUntilMicros > world.nowMicros();
+    }
+
+    /** Its tasks never run again, not even their {@code finally} blocks. */
+    void crash() {
+        end.complete(null);
+    }
+
+    void pause(long millis) {
+        pausedUntilMicros = Math.max(pausedUntilMicros, world.nowMicros() + 1000 * millis);
+    }
+
+    /** Does something within this process: late if it is paused, and never if it has crashed. */
+    void after(long micros, Runnable action) {
+        world.after(micros, () -> {
+            if (isPaused()) {
+                after(pausedUntilMicros - world.nowMicros() + world.dice.between(0, 3000), action);
+            } else if (isAlive()) {
+                action.run();
+            }
+        });
+    }
+
+    @Override
+    public <T> CompletableFuture<T> spawn(Supplier<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        after(jitter(), () -> world.begin(() -> complete(result, task)));
+        return result;
+    }
+
+    @Override
+    public <T> T await(CompletableFuture<T> future) {
+        if (!future.isDone()) {
+            Thread task = Thread.currentThread();
+            future.whenComplete((_, _) -> after(jitter(), () -> world.resume(task)));
+            world.suspend();
+        }
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw AlmanacException.unwrap(e) instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    @Override
+    public <T> CompletableFuture<T> compute(Supplier<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        after(world.dice.spread(computeMicros), () -> complete(result, work));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<Void> timer(long millis) {
+        CompletableFuture<Void> timer = new CompletableFuture<>();
+        after(1000 * millis, () -> timer.complete(null));
+        return timer;
+    }
+
+    @Override
+    public long monotonicMillis() {
+        return world.nowMillis() + monotonicOffsetMillis;
+    }
+
+    @Override
+    public long wallMillis() {
+        return world.nowMillis() + wallOffsetMillis;
+    }
+
+    @Override
+    public long random() {
+        return world.dice.any();
+    }
+
+    @Override
+    public void start(String name, Runnable task) {
+        spawn(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                world.fail(new AssertionError("the task '" + name + "' on " + id + " failed: " + e, e));
+            }
+            return true;
+        });
+    }
+
+    private <T> void complete(CompletableFuture<T> result, Supplier<T> work) {
+        try {
+            result.complete(work.get());
+        } catch (AlmanacException | MissingObjectException e) {
+            result.completeExceptionally(e);
+        } catch (RuntimeException | Error e) {
+            world.fail(e);
+        }
+    }
+
+    private long jitter() {
+        return jitterMicros == 0 ? 0 : world.dice.between(0, jitterMicros);
+    }
+}

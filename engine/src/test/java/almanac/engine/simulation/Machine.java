@@ -1,0 +1,105 @@
+package almanac.engine.simulation;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Engine;
+import almanac.engine.Node;
+import almanac.engine.Role;
+import almanac.engine.cluster.Member;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Peers;
+import almanac.format.Decoder;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** One node of the cluster, across its crashes. */
+final class Machine {
+    final String id;
+    final Role role;
+    final NavigableMap<String, byte[]> files = new TreeMap<>();
+
+    // Those of the latest process.
+    Life life;
+    Engine engine;
+    FakeDisk disk;
+    FakeSorter sorter;
+
+    private final Cluster cluster;
+    private final Set<Runnable> unanswered = new LinkedHashSet<>();
+
+    Machine(Cluster cluster, Member member) {
+        this.cluster = cluster;
+        this.id = member.id();
+        this.role = member.roles().getFirst();
+    }
+
+    void start() {
+        cluster.world.note(id, "starts");
+        Life started = new Life(cluster.world, id);
+        ObjectStore store = cluster.objects.portOf(started);
+        Peers peers = (to, message, timeoutMillis) -> send(started, cluster.machine(to), message, timeoutMillis);
+        Node node =
+                Node.of(id, Cluster.MEMBERS, cluster.settings, started, store, cluster.pointers.portOf(started), peers);
+        life = started;
+        disk = role == Role.SERVE ? new FakeDisk(life, store, files) : null;
+        sorter = role == Role.BUILD ? new FakeSorter(life, cluster.rowsPerFile) : null;
+        engine = new Engine(node, "admin", sorter, disk);
+        engine.start();
+    }
+
+    void crash() {
+        cluster.world.note(id, "crashes");
+        life.crash();
+        List.copyOf(unanswered).forEach(Runnable::run);
+    }
+
+    /** Serves a client's request. It fails with {@code UNAVAILABLE} if the node is down, or goes down. */
+    <T> CompletableFuture<T> serve(Function<Engine, T> request) {
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        answer(reply, () -> {
+            Engine serving = engine;
+            return serving.run(() -> request.apply(serving));
+        });
+        return reply;
+    }
+
+    private CompletableFuture<byte[]> send(Life from, Machine to, byte[] message, long timeoutMillis) {
+        Network network = cluster.network;
+        String type = new Decoder(message).text();
+        String call = type.substring(Math.max(type.lastIndexOf('.'), type.lastIndexOf('$')) + 1);
+        return network.call(from, to.id, call, timeoutMillis, reply -> {
+            to.answer(reply, () -> to.engine.receive(message));
+            if (cluster.world.dice.chance(network.weather.repeated() / 4)) {
+                cluster.world.after(network.delay(), () -> to.answer(reply, () -> to.engine.receive(message)));
+            }
+        });
+    }
+
+    private <T> void answer(CompletableFuture<T> reply, Supplier<CompletableFuture<T>> work) {
+        Runnable breakOff = () -> reply.completeExceptionally(Network.unavailable(id));
+        if (!life.isAlive()) {
+            breakOff.run();
+            return;
+        }
+        unanswered.add(breakOff);
+        reply.whenComplete((_, _) -> unanswered.remove(breakOff));
+        life.after(0, () -> {
+            try {
+                work.get().whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        reply.complete(value);
+                    } else {
+                        reply.completeExceptionally(failure);
+                    }
+                });
+            } catch (AlmanacException e) {
+                reply.completeExceptionally(e);
+            }
+        });
+    }
+}

@@ -1,0 +1,164 @@
+package almanac.engine.simulation;
+
+import almanac.engine.Role;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Brings on the large faults, one after another and overlapping. Each ends by itself, or when the storm does. */
+final class Nemesis {
+    private final Cluster cluster;
+    private final Dice dice;
+    private final Life outside;
+    private final long longestMillis;
+    private final List<Runnable> kinds = new ArrayList<>();
+    private final Map<String, NavigableMap<String, byte[]>> oldDisks = new HashMap<>();
+    private int underWay;
+
+    Nemesis(Cluster cluster) {
+        this.cluster = cluster;
+        this.dice = cluster.world.dice;
+        this.outside = cluster.outside;
+        this.longestMillis = dice.oneOf(1500L, 8000L, 3 * cluster.settings.historyMillis());
+        kinds.addAll(List.of(
+                this::crash,
+                this::crash,
+                this::pause,
+                this::partition,
+                this::isolate,
+                this::stall,
+                this::rot,
+                this::jumpClock,
+                this::fillDisks));
+        kinds.removeIf(_ -> dice.chance(0.3));
+        kinds.add(this::slowDown);
+    }
+
+    /** Returns once the time is up and every fault has ended. */
+    void storm(long millis) {
+        cluster.network.weather = Weather.draw(dice);
+        long gapMillis = dice.oneOf(1000, 3000, 8000);
+        for (long end = cluster.world.nowMillis() + millis; cluster.world.nowMillis() < end; ) {
+            outside.sleep(dice.between(0, gapMillis));
+            dice.among(kinds).run();
+        }
+        cluster.within(2 * longestMillis, "the faults end", () -> underWay == 0);
+        cluster.network.weather = Weather.CALM;
+    }
+
+    private void crash() {
+        Machine machine = dice.among(cluster.machines);
+        if (!machine.life.isAlive()) {
+            return;
+        }
+        machine.crash();
+        forAWhile(() -> {
+            damageDisk(machine);
+            machine.start();
+        });
+    }
+
+    private void damageDisk(Machine machine) {
+        NavigableMap<String, byte[]> older = oldDisks.put(machine.id, new TreeMap<>(machine.files));
+        switch (dice.below(4)) {
+            case 0 -> machine.files.clear();
+            case 1 -> {
+                machine.files.clear();
+                machine.files.putAll(Objects.requireNonNullElse(older, Map.of()));
+            }
+            case 2 ->
+                machine.files.replaceAll((_, bytes) -> {
+                    byte[] damaged = bytes.clone();
+                    damaged[dice.below(bytes.length)] ^= (byte) dice.below(2);
+                    return damaged;
+                });
+            default -> {}
+        }
+    }
+
+    private void pause() {
+        Machine machine = dice.among(cluster.machines);
+        cluster.world.note(machine.id, "pauses");
+        machine.life.pause(forAWhile(() -> {}));
+    }
+
+    private void partition() {
+        List<String> endpoints = dice.shuffled(cluster.endpoints());
+        int split = 1 + dice.below(endpoints.size() - 1);
+        cut(endpoints.subList(0, split), endpoints.subList(split, endpoints.size()));
+    }
+
+    /** Cuts a node off from some of the others, or from one of the stores. */
+    private void isolate() {
+        cut(
+                List.of(dice.among(cluster.machines).id),
+                dice.shuffled(cluster.endpoints()).subList(0, dice.oneOf(1, 3, 9)));
+    }
+
+    private void cut(List<String> side, List<String> others) {
+        int directions = dice.below(4);
+        cluster.world.note("nemesis", "cuts " + side + " from " + others + " (" + directions + ")");
+        List<List<String>> links = new ArrayList<>();
+        side.forEach(one -> others.forEach(other -> {
+            if (directions != 0) {
+                links.add(List.of(one, other));
+            }
+            if (directions != 1) {
+                links.add(List.of(other, one));
+            }
+        }));
+        links.forEach(link -> cluster.network.cut(link.getFirst(), link.getLast()));
+        forAWhile(() -> links.forEach(link -> cluster.network.mend(link.getFirst(), link.getLast())));
+    }
+
+    /** Holds up one kind of message of one node, and then lets them all through, late. */
+    private void stall() {
+        String from = dice.among(cluster.machines).id;
+        String verb = dice.oneOf("feed", "swap", "put", "get", "list", "delete", "stream", "Write", "barrier");
+        Predicate<Network.Message> matches =
+                message -> message.from().equals(from) && message.what().startsWith(verb);
+        cluster.world.note("nemesis", "holds " + verb + " of " + from);
+        Network.Hold hold =
+                dice.chance(0.5) ? cluster.network.holdRequests(matches) : cluster.network.holdReplies(matches);
+        forAWhile(hold::release);
+    }
+
+    private void rot() {
+        dice.among(cluster.with(Role.SERVE)).disk.rotOne();
+    }
+
+    private void jumpClock() {
+        dice.among(cluster.machines).life.wallOffsetMillis += dice.between(-10_000_000_000L, 10_000_000_000L);
+    }
+
+    private void fillDisks() {
+        cluster.objects.hasRoom = false;
+        forAWhile(() -> cluster.objects.hasRoom = true);
+    }
+
+    /** A busy node, whose tasks run late and out of order. */
+    private void slowDown() {
+        Life life = dice.among(cluster.machines).life;
+        life.jitterMicros = dice.oneOf(100, 5000);
+        life.computeMicros = dice.oneOf(1000, 300_000);
+        forAWhile(() -> {
+            life.jitterMicros = 0;
+            life.computeMicros = 300;
+        });
+    }
+
+    private long forAWhile(Runnable end) {
+        long millis = dice.chance(0.5) ? dice.spread(longestMillis) : dice.between(1, longestMillis);
+        underWay++;
+        outside.after(1000 * millis, () -> {
+            end.run();
+            underWay--;
+        });
+        return millis;
+    }
+}

@@ -1,0 +1,313 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Engine;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.Tables;
+import almanac.engine.commit.Edit;
+import almanac.engine.history.Reads;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.format.Cells;
+import almanac.format.Keys;
+import almanac.format.Schema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The clients that only read. All that they see must be the model at the version that it is labelled with. */
+final class Readers {
+    private static final long STALE_MILLIS = 5000;
+
+    /** A row that a lookup found. */
+    record Seen(long version, String key, Map<String, String> row, String etag) {}
+
+    private record Exported(Schema schema, long version, List<Map<String, String>> rows) {}
+
+    private final Workload work;
+    private final Cluster cluster;
+    private final Dice dice;
+    private final Map<TableName, Seen> lastSeen = new HashMap<>();
+
+    /** The highest version that each copy has shown, by node and table. */
+    private final Map<String, Long> shown = new HashMap<>();
+
+    Readers(Workload work) {
+        this.work = work;
+        this.cluster = work.cluster;
+        this.dice = work.dice;
+    }
+
+    Seen lastSeen(Ledger ledger) {
+        return lastSeen.get(ledger.name);
+    }
+
+    void step() {
+        Ledger ledger = work.anyTable();
+        CompletableFuture<?> reply = switch (dice.below(12)) {
+            case 0 -> describe(ledger);
+            case 1 -> commits(ledger);
+            case 2 -> changes(ledger);
+            case 3 -> pages(ledger);
+            case 4 -> export(ledger);
+            case 5 -> inspect(ledger);
+            default -> lookup(ledger);
+        };
+        cluster.outside.awaitDone(reply, 1000);
+    }
+
+    /** Looks at every copy on the fast path. */
+    void probe(Ledger ledger) {
+        for (Machine machine : cluster.with(Role.SERVE)) {
+            List<String> keys = List.of(work.anyKey(), work.anyKey());
+            Answer answer = machine.life.isAlive() && !machine.life.isPaused()
+                    ? machine.engine.lookups().tryHere(ledger.name, Keys.of(keys), 0)
+                    : null;
+            if (answer != null) {
+                check(ledger, keys, answer, shown, cluster.world.nowMillis());
+            }
+        }
+    }
+
+    /** For a request that starts now, and that can be refused only for want of its table. */
+    <T> Consumer<Client.Reply<T>> notFoundOnlyIfAbsent(Ledger ledger) {
+        return checking(ledger, () -> false, _ -> {});
+    }
+
+    private <T> Consumer<Client.Reply<T>> checking(Ledger ledger, BooleanSupplier mayHaveExpired, Consumer<T> check) {
+        int firstStep = ledger.lastStep();
+        long sinceMillis = work.auditor.sinceMillis();
+        return reply -> {
+            switch (reply.refusal()) {
+                case null -> check.accept(reply.value());
+                case TABLE_NOT_FOUND ->
+                    assertThat(ledger.since(firstStep).anyMatch(table -> !table.exists()))
+                            .as("%s is absent", ledger.name)
+                            .isTrue();
+                case VERSION_EXPIRED ->
+                    assertThat(mayHaveExpired.getAsBoolean() || ledger.isOlderThanHistory(sinceMillis))
+                            .as("a version of %s has expired", ledger.name)
+                            .isTrue();
+                default -> throw new AssertionError("a read of " + ledger.name + " got " + reply.refusal());
+            }
+        };
+    }
+
+    private <T> CompletableFuture<?> read(
+            String what, Ledger ledger, long oldestNeeded, Function<Engine, T> request, Consumer<T> check) {
+        return work.client.once(
+                what, cluster.machines, request, checking(ledger, () -> ledger.mayHaveExpired(oldestNeeded), check));
+    }
+
+    private CompletableFuture<?> lookup(Ledger ledger) {
+        List<String> keys = Stream.generate(work::anyKey).limit(dice.spread(12)).toList();
+        long token = dice.chance(0.5) ? ledger.now().version() : 0;
+        Lookups.Lookup lookup = new Lookups.Lookup(ledger.name, Keys.of(keys), token, dice.oneOf(0L, 50L, 2000L));
+        Map<String, Long> before = new HashMap<>(shown);
+        long startMillis = cluster.world.nowMillis();
+        return work.client.once(
+                "lookup",
+                cluster.machines,
+                engine -> engine.lookups().lookup(lookup),
+                checking(ledger, () -> false, answer -> {
+                    assertThat(answer.version()).isGreaterThanOrEqualTo(token);
+                    check(ledger, keys, answer, before, startMillis);
+                }));
+    }
+
+    private void check(
+            Ledger ledger, List<String> keys, Answer answer, Map<String, Long> shownBefore, long startMillis) {
+        Model table = ledger.at(answer.version());
+        String copy = answer.copy() + " " + ledger.name;
+        table.checkSchema(answer.schema());
+        assertThat(answer.version())
+                .as("the copy %s, which may not go backward", copy)
+                .isGreaterThanOrEqualTo(shownBefore.getOrDefault(copy, 0L));
+        shown.merge(copy, answer.version(), Math::max);
+        if (!answer.stale()) {
+            assertThat(answer.version())
+                    .as("the copy %s, which says that it isn't stale", copy)
+                    .isGreaterThanOrEqualTo(ledger.versionAt(startMillis - STALE_MILLIS));
+        }
+        work.client.tally.merge(answer.stale() ? "answer stale" : "answer fresh", 1, Integer::sum);
+        for (int index = 0; index < keys.size(); index++) {
+            List<String> cells = answer.rows().cells(index);
+            Map<String, String> row = Model.row(answer.schema(), cells);
+            assertThat(row)
+                    .as("%s on %s at version %d", keys.get(index), copy, answer.version())
+                    .isEqualTo(table.rows().get(keys.get(index)));
+            if (row != null) {
+                lastSeen.put(
+                        ledger.name,
+                        new Seen(answer.version(), keys.get(index), row, Cells.etag(answer.schema(), cells)));
+            }
+        }
+    }
+
+    private CompletableFuture<?> describe(Ledger ledger) {
+        long latest = ledger.now().version();
+        return read("describe", ledger, latest, engine -> engine.tables().describe(ledger.name), described -> {
+            long version = described.table().version();
+            assertThat(version).isGreaterThanOrEqualTo(latest);
+            ledger.at(version).checkSchema(described.table().schema());
+            assertThat(ledger.since(ledger.lastStepOf(version))
+                            .map(table -> (long) table.rows().size()))
+                    .as("rows")
+                    .contains(described.rows());
+            assertThat(described.oldestVersion() <= 1 || ledger.mayHaveExpired(described.oldestVersion() - 1))
+                    .as("the history starts at %d", described.oldestVersion())
+                    .isTrue();
+        });
+    }
+
+    private CompletableFuture<?> inspect(Ledger ledger) {
+        return read("inspect", ledger, 0, engine -> engine.tables().inspect(ledger.name), inspection -> {
+            for (Tables.CopyCheck copy : inspection.copies()) {
+                if (copy.matches() != null) {
+                    assertThat(copy)
+                            .isEqualTo(new Tables.CopyCheck(
+                                    copy.node(),
+                                    copy.version(),
+                                    ledger.at(copy.version()).rows().size(),
+                                    true));
+                }
+            }
+        });
+    }
+
+    private CompletableFuture<?> commits(Ledger ledger) {
+        long latest = ledger.now().version();
+        int limit = (int) dice.spread(40);
+        return read(
+                "history",
+                ledger,
+                Math.max(0, latest - limit),
+                engine -> engine.reads().commits(ledger.name, null, limit),
+                page -> {
+                    long version = page.items().getFirst().version();
+                    assertThat(version).isGreaterThanOrEqualTo(latest);
+                    for (Reads.Committed committed : page.items()) {
+                        assertThat(committed.version()).isEqualTo(version);
+                        assertThat(committed.commit().kind())
+                                .isEqualTo(ledger.stepOf(version--).kind());
+                    }
+                    assertThat(page.next() != null || version == 0 || ledger.changesMayHaveExpired(version))
+                            .as("the history ends at %d", version)
+                            .isTrue();
+                });
+    }
+
+    private CompletableFuture<?> changes(Ledger ledger) {
+        long latest = ledger.now().version();
+        long after = work.recentVersion(latest);
+        int limit = (int) dice.spread(40);
+        return work.client.once(
+                "changes",
+                cluster.machines,
+                engine -> engine.reads().changes(ledger.name, after, limit, 300),
+                checking(ledger, () -> ledger.changesMayHaveExpired(after), page -> {
+                    assertThat(page.through()).isGreaterThanOrEqualTo(Math.min(latest, after + 1));
+                    List<String> expected = new ArrayList<>();
+                    for (long version = after + 1; version <= page.through(); version++) {
+                        Model table = ledger.at(version);
+                        Set<String> keys =
+                                ledger.editsOf(version).stream().map(Edit::key).collect(Collectors.toSet());
+                        keys.forEach(key -> expected.add(table.version() + " " + key + " " + withKey(table, key)));
+                        if (keys.isEmpty()) {
+                            expected.add(version + " null null");
+                        }
+                    }
+                    assertThat(page.changes()).isSortedAccordingTo(Comparator.comparingLong(Reads.Change::version));
+                    assertThat(page.changes().stream()
+                                    .map(change -> change.version() + " " + change.key() + " " + fold(change.row()))
+                                    .sorted()
+                                    .toList())
+                            .isEqualTo(expected.stream().sorted().toList());
+                }));
+    }
+
+    private CompletableFuture<?> pages(Ledger ledger) {
+        long latest = ledger.now().version();
+        int limit = 3 + dice.below(40);
+        long pauseMillis = dice.oneOf(0, 50, 1000);
+        Function<Engine, Exported> request = engine -> {
+            Reads.RowPage page = engine.reads().rows(ledger.name, null, limit);
+            Exported all = new Exported(
+                    page.schema(), page.version(), new ArrayList<>(page.rows().items()));
+            while (page.rows().next() != null) {
+                engine.node().scheduler().sleep(pauseMillis);
+                page = engine.reads().rows(ledger.name, page.rows().next(), limit);
+                assertThat(page.version()).isEqualTo(all.version());
+                all.rows().addAll(page.rows().items());
+            }
+            return all;
+        };
+        return read("pages", ledger, latest, request, all -> checkWhole(ledger, latest, all));
+    }
+
+    private CompletableFuture<?> export(Ledger ledger) {
+        long latest = ledger.now().version();
+        long version = work.recentVersion(latest);
+        Long asked = dice.chance(0.5) && ledger.at(version).exists() ? Long.valueOf(version) : null;
+        long oldest = asked == null ? latest : version;
+        Export export = new Export(cluster.outside, dice.oneOf(0, 20, 1000));
+        Function<Engine, Exported> request = engine -> {
+            engine.reads().export(ledger.name, asked, export);
+            return new Exported(export.schema, export.version, export.rows);
+        };
+        // An export that has begun holds a pin, which it loses only if the cleaner can't reach its node.
+        BooleanSupplier mayHaveExpired = () -> ledger.mayHaveExpired(oldest);
+        Consumer<Client.Reply<Exported>> check =
+                checking(ledger, mayHaveExpired, all -> checkWhole(ledger, oldest, all));
+        return work.client.once("export", cluster.machines, request, check.andThen(reply -> {
+            assertThat(reply.refusal() == null || export.schema == null || work.hasFaults)
+                    .as("an export breaks off")
+                    .isTrue();
+            assertThat(reply.refusal() != null || asked == null || export.version == version)
+                    .isTrue();
+        }));
+    }
+
+    private static void checkWhole(Ledger ledger, long atLeast, Exported all) {
+        Model table = ledger.at(all.version());
+        table.checkSchema(all.schema());
+        assertThat(all.version()).isGreaterThanOrEqualTo(atLeast);
+        assertThat(all.rows().stream()
+                        .map(Readers::fold)
+                        .sorted(Comparator.comparing(row -> row.get(table.key())))
+                        .toList())
+                .as("%s at version %d", ledger.name, all.version())
+                .isEqualTo(table.rows().keySet().stream()
+                        .map(key -> withKey(table, key))
+                        .toList());
+    }
+
+    private static Map<String, String> withKey(Model table, String key) {
+        Map<String, String> row = fold(table.rows().get(key));
+        if (row != null) {
+            row.put(table.key(), key);
+        }
+        return row;
+    }
+
+    private static Map<String, String> fold(Map<String, String> named) {
+        if (named == null) {
+            return null;
+        }
+        Map<String, String> row = new TreeMap<>();
+        named.forEach((column, value) -> row.put(Schema.fold(column), value));
+        return row;
+    }
+}

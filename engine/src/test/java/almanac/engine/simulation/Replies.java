@@ -1,0 +1,170 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.upload.Preview;
+import almanac.engine.upload.UploadResult;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Checks what writers are told: a version must be their own, and a refusal must have been true at some moment. */
+final class Replies {
+    /** These leave the key free, so that the client can send a mended file. */
+    private static final Set<ErrorCode> FAULTS_OF_THE_FILE =
+            EnumSet.of(ErrorCode.INVALID_CSV, ErrorCode.DUPLICATE_KEY, ErrorCode.EMPTY_UPLOAD);
+
+    private final Auditor auditor;
+
+    Replies(Auditor auditor) {
+        this.auditor = auditor;
+    }
+
+    void committed(Ask ask, long version) {
+        boolean existed = ask.intent instanceof Intent.Create(Model shape)
+                && states(ask).anyMatch(table -> table.version() == version && table.hasShapeOf(shape));
+        if (!existed) {
+            assertThat(ask.commits).as("the versions of %s", ask).contains(version);
+        }
+        auditor.settle(ask, "version " + version);
+    }
+
+    /** The result of an upload, a restore or a dry run. */
+    void uploaded(Ask ask, UploadResult result) {
+        Ledger ledger = ask.ledger;
+        Ask.Opening opening = ask.openings.stream()
+                .filter(open -> open.upload() == result.upload())
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("the result of another upload went to " + ask));
+        Model before = ledger.at(ask.isDryRun() ? result.version() : result.version() - 1);
+        Meeting meeting = ask.isDryRun()
+                ? preview(ask, opening, before, result.preview())
+                : ledger.stepOf(result.version()).meeting();
+        if (!ask.isDryRun()) {
+            assertThat(ask.commits).as("the versions of %s", ask).contains(result.version());
+        }
+        assertThat(List.of(
+                        result.base(),
+                        result.created(),
+                        result.rows(),
+                        result.edits().rebased(),
+                        result.edits().kept()))
+                .as("base, created, rows, rebased and kept of %s", ask)
+                .isEqualTo(List.of(
+                        opening.base(),
+                        !before.exists(),
+                        (long) meeting.result.file().size(),
+                        meeting.rebased,
+                        meeting.kept));
+        long forgotten = meeting.forgettable.stream()
+                .filter(version -> ledger.mayHaveExpired(version - 1))
+                .count();
+        assertThat(result.edits().overwritten())
+                .as("overwritten by %s", ask)
+                .isBetween(meeting.overwritten - forgotten, meeting.overwritten);
+    }
+
+    /** A refusal that is the outcome of the request's key. */
+    void refused(Ask ask, ErrorCode code) {
+        checkJustified(ask, code);
+        if (code != ErrorCode.IDEMPOTENCY_KEY_REUSED && !FAULTS_OF_THE_FILE.contains(code) && !ask.isDryRun()) {
+            auditor.settle(ask, code.code());
+        } else if (auditor.isRemembered(ask.binding)) {
+            assertThat(ask.commits).as("%s was refused, but has versions", ask).isEmpty();
+        }
+    }
+
+    void checkJustified(Ask ask, ErrorCode code) {
+        // A refusal that came before the file was read can't tell one file from another.
+        boolean justified = code == ErrorCode.IDEMPOTENCY_KEY_REUSED
+                ? ask.binding.asks.size() > 1
+                : isJustified(ask, code)
+                        || (ask.intent instanceof Intent.Replace
+                                && ask.binding.asks.stream()
+                                        .anyMatch(twin ->
+                                                twin.intent instanceof Intent.Replace && isJustified(twin, code)));
+        if (!justified) {
+            throw new AssertionError("nothing justifies " + code + " for " + ask);
+        }
+    }
+
+    private boolean isJustified(Ask ask, ErrorCode code) {
+        return switch (ask.intent) {
+            case Batch batch ->
+                states(ask).anyMatch(table -> refusalOf(table, batch) == code)
+                        || (code == ErrorCode.ROW_CHANGED && hasEtagOfOtherColumns(ask.ledger, batch));
+            case Intent.Create(Model shape) ->
+                code == ErrorCode.TABLE_EXISTS
+                        && states(ask).anyMatch(table -> table.exists() && !table.hasShapeOf(shape));
+            case Intent.Drop _ ->
+                code == ErrorCode.TABLE_NOT_FOUND && states(ask).anyMatch(table -> !table.exists());
+            case Intent.Replace _, Intent.Restore _ -> isJustifiedForUpload(ask, code);
+        };
+    }
+
+    private boolean isJustifiedForUpload(Ask ask, ErrorCode code) {
+        Ledger ledger = ask.ledger;
+        if (code == ErrorCode.VERSION_EXPIRED && ledger.isOlderThanHistory(ask.binding.sinceMillis)) {
+            return true;
+        }
+        for (int step = ledger.lastStep(); step >= ask.binding.firstStep; step--) {
+            List<Ask.Opening> openings = new ArrayList<>(ask.openings);
+            if (openings.isEmpty()) {
+                long version = ledger.since(step).findFirst().orElseThrow().version();
+                openings.add(new Ask.Opening(
+                        0, Objects.requireNonNullElse(ask.options().base(), version), true));
+            }
+            for (Ask.Opening opening : openings) {
+                Ledger.Verdict verdict = ledger.judge(ask, opening.base(), opening.overwrite(), step);
+                boolean beforeItOpened =
+                        ask.options().base() == null && verdict.must().contains(ErrorCode.INVALID_BASE);
+                if (!beforeItOpened
+                        && (verdict.must().contains(code) || verdict.may().contains(code))) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static Meeting preview(Ask ask, Ask.Opening opening, Model before, Preview preview) {
+        Ledger.Verdict verdict =
+                ask.ledger.judge(ask, opening.base(), opening.overwrite(), ask.ledger.lastStepOf(before.version()));
+        assertThat(verdict.must()).as("what stands against the dry run %s", ask).isEmpty();
+        Map<String, Map<String, String>> was = before.rows();
+        Map<String, Map<String, String>> after = verdict.meeting().result.rows();
+        long added =
+                after.keySet().stream().filter(key -> !was.containsKey(key)).count();
+        long changed = after.keySet().stream()
+                .filter(key -> was.containsKey(key) && !was.get(key).equals(after.get(key)))
+                .count();
+        assertThat(List.of(preview.added(), preview.changed(), preview.removed()))
+                .as("added, changed and removed of %s", ask)
+                .isEqualTo(List.of(added, changed, was.size() + added - after.size()));
+        return verdict.meeting();
+    }
+
+    private static boolean hasEtagOfOtherColumns(Ledger ledger, Batch batch) {
+        Readers.Seen seen = batch.steps().getFirst().expected();
+        return seen != null && seen.version() < ledger.columnsChangedAt;
+    }
+
+    private static Stream<Model> states(Ask ask) {
+        return ask.ledger.since(ask.binding.firstStep);
+    }
+
+    private static ErrorCode refusalOf(Model table, Batch batch) {
+        try {
+            table.edit(0, batch.steps());
+            return null;
+        } catch (AlmanacException e) {
+            return e.code();
+        }
+    }
+}

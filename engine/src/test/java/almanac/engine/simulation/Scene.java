@@ -1,0 +1,301 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.Role;
+import almanac.engine.Settings;
+import almanac.engine.TableName;
+import almanac.engine.commit.Edit;
+import almanac.engine.port.Body;
+import almanac.engine.port.RowSorter;
+import almanac.engine.serve.Answer;
+import almanac.engine.upload.PartUploads;
+import almanac.engine.upload.UploadOptions;
+import almanac.engine.upload.UploadResult;
+import almanac.format.Keys;
+import almanac.format.Schema;
+import almanac.format.Snapshot;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A calm cluster and a script's way into it. The {@link Auditor} checks every commit here too. */
+final class Scene {
+    static final long HOUR_MILLIS = 3_600_000;
+    static final long DAY_MILLIS = 24 * HOUR_MILLIS;
+    static final long SHORT_HISTORY_MILLIS = 5000;
+    static final TableName TABLE = new TableName("acme", "prices");
+
+    /** No file fits into a pack, and no merge into a commit. */
+    private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 20_000);
+
+    interface OpenUpload {
+        /** Sends the file and commits it. */
+        UploadResult finish();
+    }
+
+    final Cluster cluster;
+    final Life outside;
+    final Network network;
+    final Auditor auditor;
+    final Ledger ledger;
+
+    /** Where requests go. */
+    Machine front;
+
+    private Scene(Life outside, Settings settings, int rowsPerFile) {
+        this.outside = outside;
+        cluster = new Cluster(outside, settings, rowsPerFile);
+        network = cluster.network;
+        auditor = new Auditor(cluster);
+        ledger = auditor.ledger(TABLE);
+        front = cluster.machine("build-1");
+    }
+
+    /** With the default sizes and windows. */
+    static void small(Consumer<Scene> script) {
+        play(DAY_MILLIS, Settings.Sizes.DEFAULT, 1000, script);
+    }
+
+    /** With sizes that make any table a large one, and a short history. */
+    static void large(Consumer<Scene> script) {
+        play(SHORT_HISTORY_MILLIS, TINY, 8, script);
+    }
+
+    private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerFile, Consumer<Scene> script) {
+        Settings settings = new Settings(7, historyMillis, DAY_MILLIS, DAY_MILLIS, 3, 1 << 20, sizes);
+        World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerFile)));
+    }
+
+    static void assertRefused(ErrorCode code, Runnable request) {
+        assertThatThrownBy(request::run)
+                .isInstanceOfSatisfying(
+                        AlmanacException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    static Predicate<Network.Message> starting(String what) {
+        return message -> message.what().startsWith(what);
+    }
+
+    /** A header, then the rows {@code k0} and on, all with one value. */
+    static String[] file(int rows, String value) {
+        return Stream.concat(Stream.of("id,a"), IntStream.range(0, rows).mapToObj(row -> "k" + row + "," + value))
+                .toArray(String[]::new);
+    }
+
+    <T> T call(Function<Engine, T> request) {
+        return outside.await(front.serve(request));
+    }
+
+    /** Cells are given as {@code column=value}. */
+    Ask edit(TableName table, Edit.Op op, String key, String... cells) {
+        Map<String, String> row = new TreeMap<>();
+        Stream.of(cells).map(cell -> cell.split("=", -1)).forEach(cell -> row.put(cell[0], cell[1]));
+        return auditor.ask(auditor.ledger(table), new Batch(List.of(new Batch.Step(Edit.of(op, key, row), null))));
+    }
+
+    /** Options are given as in a query. */
+    Ask upload(TableName table, String query, String... lines) {
+        List<String> header = List.of(lines[0].split(","));
+        List<Map<String, String>> rows = Stream.of(lines)
+                .skip(1)
+                .map(line -> {
+                    Map<String, String> row = new TreeMap<>();
+                    Stream.of(line.split(",", -1))
+                            .forEach(value -> row.put(Schema.fold(header.get(row.size())), value));
+                    return row;
+                })
+                .toList();
+        return auditor.ask(
+                auditor.ledger(table),
+                new Intent.Replace(
+                        options(query), Schema.fold(header.getFirst()), List.of(new Csv(header, rows, false))));
+    }
+
+    /** Sends a write, for the first time or again, and completes with its version. */
+    CompletableFuture<Long> start(Ask ask) {
+        return front.serve(engine -> switch (ask.intent) {
+            case Batch batch -> engine.tables().edit(ask.table(), ask.caller, batch.edits());
+            case Intent.Drop _ -> engine.tables().drop(ask.table(), ask.caller);
+            case Intent.Create(Model shape) ->
+                engine.tables()
+                        .create(
+                                ask.table(),
+                                ask.caller,
+                                shape.key(),
+                                Stream.concat(Stream.of(shape.key()), shape.columns().stream())
+                                        .toList());
+            case Intent.Restore restore ->
+                engine.builder()
+                        .uploads()
+                        .restore(ask.table(), ask.caller, restore.version(), restore.base(), restore.refuse())
+                        .version();
+            case Intent.Replace replace ->
+                replace(engine, ask, replace.parts().getFirst().body(outside, 0, false))
+                        .version();
+        });
+    }
+
+    long send(Ask ask) {
+        return outside.await(start(ask));
+    }
+
+    long put(String key, String... cells) {
+        return send(edit(TABLE, Edit.Op.PUT, key, cells));
+    }
+
+    long patch(String key, String... cells) {
+        return send(edit(TABLE, Edit.Op.PATCH, key, cells));
+    }
+
+    long delete(String key) {
+        return send(edit(TABLE, Edit.Op.DELETE, key));
+    }
+
+    long drop() {
+        return send(auditor.ask(ledger, new Intent.Drop()));
+    }
+
+    long restore(long version) {
+        return send(auditor.ask(ledger, new Intent.Restore(version, null, null, false)));
+    }
+
+    long undo(UploadResult upload) {
+        Ask ask = auditor.ask(ledger, new Intent.Restore(upload.version() - 1, upload.version(), false, true));
+        return call(engine -> engine.builder().uploads().undo(TABLE, ask.caller, upload.upload()))
+                .version();
+    }
+
+    UploadResult replace(String query, String... lines) {
+        return open(query, lines).finish();
+    }
+
+    /** Opens an upload in parts. */
+    OpenUpload open(String query, String... lines) {
+        Ask ask = upload(TABLE, query, lines);
+        long id = call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+                .upload();
+        return () -> call(engine -> {
+            PartUploads parts = engine.builder().parts();
+            parts.putPart(
+                    TABLE,
+                    id,
+                    1,
+                    ((Intent.Replace) ask.intent).parts().getFirst().body(outside, 0, false),
+                    false);
+            parts.commit(TABLE, new Caller("", "commit-" + id), id, 1);
+            return parts.awaitResult(TABLE, id);
+        });
+    }
+
+    static UploadResult replace(Engine engine, Ask ask, Body body) {
+        return engine.builder().uploads().replace(ask.table(), ask.caller, ask.options(), body, false);
+    }
+
+    /** The table's export, as sorted lines. */
+    List<String> rows() {
+        return lines(outside.await(export(null, 0)));
+    }
+
+    CompletableFuture<Export> export(Long version, long pauseMillis) {
+        return front.serve(engine -> {
+            Export export = new Export(outside, pauseMillis);
+            engine.reads().export(TABLE, version, export);
+            return export;
+        });
+    }
+
+    static List<String> lines(Export export) {
+        return export.rows.stream()
+                .map(row -> String.join(",", row.values()))
+                .sorted()
+                .toList();
+    }
+
+    /** What a node's own copy says of a key, or null if it has none that is loaded. */
+    static Answer copy(Machine machine, String key) {
+        return machine.engine.lookups().tryHere(TABLE, Keys.of(List.of(key)), 0);
+    }
+
+    void awaitCopy(Machine machine) {
+        cluster.within(
+                5000,
+                "the copy catches up",
+                () -> copy(machine, "k") != null
+                        && copy(machine, "k").version() == ledger.now().version());
+    }
+
+    Snapshot snapshot() {
+        return auditor.current().iterator().next().table().snapshot();
+    }
+
+    /** The node that writes the table, while it is up. */
+    Machine committer() {
+        return cluster.machine(front.engine
+                .node()
+                .members()
+                .ranked(Role.COMMIT, TABLE.toString())
+                .getFirst());
+    }
+
+    void isolate(Machine machine) {
+        for (String other : cluster.endpoints()) {
+            network.cut(machine.id, other);
+            network.cut(other, machine.id);
+        }
+    }
+
+    void reconnect(Machine machine) {
+        for (String other : cluster.endpoints()) {
+            network.mend(machine.id, other);
+            network.mend(other, machine.id);
+        }
+    }
+
+    /** Lets hours pass cheaply: the nodes are paused for all but the last two seconds of each. */
+    void passHours(int hours) {
+        for (int hour = 0; hour < hours; hour++) {
+            cluster.machines.forEach(machine -> machine.life.pause(HOUR_MILLIS - 2000));
+            outside.sleep(HOUR_MILLIS);
+        }
+    }
+
+    /** Checks that everything comes to rest, and that no garbage is left. */
+    void settle() {
+        new Aftermath(cluster, auditor).check();
+    }
+
+    private static UploadOptions options(String query) {
+        Map<String, String> given = new HashMap<>();
+        Stream.of(query.split("&"))
+                .filter(option -> !option.isEmpty())
+                .map(option -> option.split("="))
+                .forEach(option -> given.put(option[0], option[1]));
+        return new UploadOptions(
+                given.get("key"),
+                given.containsKey("base") ? Long.valueOf(given.get("base")) : null,
+                given.containsKey("on_conflict")
+                        ? Boolean.valueOf(given.get("on_conflict").equals("refuse"))
+                        : null,
+                given.containsKey("overwrite_edits") ? Boolean.TRUE : null,
+                given.containsKey("dry_run"),
+                true,
+                RowSorter.Duplicates.REFUSE,
+                false,
+                given.containsKey("allow_schema_change"),
+                null,
+                null);
+    }
+}

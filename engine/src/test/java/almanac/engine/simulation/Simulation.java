@@ -1,0 +1,78 @@
+package almanac.engine.simulation;
+
+import almanac.engine.Settings;
+import almanac.engine.task.Tasks;
+import java.util.Map;
+
+/** One seed's story: clients work through a storm, then the faults stop and everything must come to rest. */
+final class Simulation {
+    private final Life outside;
+    private final Dice dice;
+    private final Cluster cluster;
+    private final Workload work;
+    private boolean stopping;
+    private int clientsAtWork;
+
+    private Simulation(Life outside, boolean hasFaults, Map<String, Integer> tally) {
+        this.outside = outside;
+        this.dice = outside.world.dice;
+        this.cluster = new Cluster(outside, settings(dice), dice.oneOf(3, 12, 1000));
+        this.work = new Workload(cluster, hasFaults, tally);
+    }
+
+    /** Returns the hash of the trace, and adds to the tally of what the clients met. One seed in eight has no faults. */
+    static long run(long seed, Map<String, Integer> tally) {
+        return World.run(seed, outside -> new Simulation(outside, seed % 8 != 0, tally).play());
+    }
+
+    private static Settings settings(Dice dice) {
+        int inlineBytes = dice.oneOf(24, 100, 600, 256 << 10);
+        Settings.Sizes sizes = new Settings.Sizes(
+                inlineBytes,
+                Math.min(inlineBytes, dice.oneOf(200, 128 << 10)),
+                dice.oneOf(300, 2000, 2 << 20),
+                dice.oneOf(400, 32 << 20),
+                dice.oneOf(4000, 100_000));
+        return new Settings(
+                dice.any(),
+                dice.oneOf(2000, 5000, 10_000),
+                dice.oneOf(8000, 30_000, 86_400_000),
+                dice.oneOf(4000, 15_000),
+                dice.oneOf(0, 1, 3),
+                dice.oneOf(2000, 1 << 20),
+                sizes);
+    }
+
+    private void play() {
+        long editPauseMillis = dice.oneOf(100, 600, 3000);
+        keepBusy(1 + dice.below(4), editPauseMillis, new Editor(work)::step);
+        keepBusy(1 + dice.below(2), dice.oneOf(1000, 3000, 12_000), new Uploader(work)::step);
+        keepBusy(2, 400, work.readers::step);
+        Tasks.repeat(outside, "probe", 100, () -> work.tables.forEach(work.readers::probe));
+        long millis = dice.between(8000, 25_000);
+        if (work.hasFaults) {
+            new Nemesis(cluster).storm(millis);
+        } else {
+            outside.sleep(millis);
+        }
+        stopping = true;
+        work.client.isDone = true;
+        cluster.within(60_000, "every write gets its answer", () -> clientsAtWork == 0);
+        new Aftermath(cluster, work.auditor).check();
+        work.lastChecks.forEach(Runnable::run);
+    }
+
+    private void keepBusy(int clients, long pauseMillis, Runnable step) {
+        for (int client = 0; client < clients; client++) {
+            clientsAtWork++;
+            outside.start("client", () -> {
+                while (!stopping) {
+                    step.run();
+                    // Mostly in bursts, so that writes race.
+                    outside.sleep(dice.chance(0.5) ? dice.spread(pauseMillis) : dice.between(0, pauseMillis));
+                }
+                clientsAtWork--;
+            });
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * {@code -Dsimulation.seeds=100-199} plays other seeds, and {@code -Dsimulation.verbose=true} prints all that happens.
+ */
+class SimulationTest {
+    private static final String DEFAULT_SEEDS = "0-31";
+
+    @Test
+    void promisesHoldWhateverFails() {
+        String seeds = System.getProperty("simulation.seeds", DEFAULT_SEEDS);
+        List<Long> ends = Stream.of(seeds.split("-")).map(Long::valueOf).toList();
+        Map<String, Integer> tally = new TreeMap<>();
+        LongStream.rangeClosed(ends.getFirst(), ends.getLast()).forEach(seed -> Simulation.run(seed, tally));
+        if (seeds.equals(DEFAULT_SEEDS)) {
+            assertThat(tally)
+                    .as("what the clients met")
+                    .containsKeys(
+                            "replace ok",
+                            "replace conflict",
+                            "commit ok",
+                            "restore ok",
+                            "undo ok",
+                            "drop ok",
+                            "export ok")
+                    .containsKeys(
+                            "edit row_changed", "edit idempotency_key_reused", "edit unavailable", "answer stale");
+        }
+    }
+
+    @Test
+    void seedReplaysExactly() {
+        long trace = Simulation.run(5, new TreeMap<>());
+        assertThat(Simulation.run(5, new TreeMap<>())).isEqualTo(trace);
+        assertThat(Simulation.run(6, new TreeMap<>())).isNotEqualTo(trace);
+    }
+}

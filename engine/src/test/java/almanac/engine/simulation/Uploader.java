@@ -1,0 +1,318 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.Page;
+import almanac.engine.Role;
+import almanac.engine.commit.Outcome;
+import almanac.engine.port.Body;
+import almanac.engine.upload.Rebased;
+import almanac.engine.upload.UploadLog;
+import almanac.engine.upload.UploadResult;
+import almanac.format.Fate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** A client that uploads, in one request and in parts, and restores and undoes. */
+final class Uploader {
+    private final Workload work;
+    private final Dice dice;
+    private final Life life;
+    private final Client client;
+    private final List<Machine> builders;
+
+    Uploader(Workload work) {
+        this.work = work;
+        this.dice = work.dice;
+        this.life = work.cluster.outside;
+        this.client = work.client;
+        this.builders = work.cluster.with(Role.BUILD);
+    }
+
+    void step() {
+        Ledger ledger = work.anyTable();
+        if (dice.chance(0.2)) {
+            restore(ledger);
+            return;
+        }
+        Intent.Replace replace = work.anyUpload(ledger.now());
+        Ask ask = work.auditor.ask(ledger, replace);
+        UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
+        if (result != null && dice.chance(0.5)) {
+            checkReport(ask, result);
+        }
+        if (result != null && !ask.isDryRun() && dice.chance(0.25)) {
+            life.sleep(dice.spread(2000));
+            undo(ledger, result);
+        }
+    }
+
+    private UploadResult inOneRequest(Ask ask, Intent.Replace replace) {
+        if (!ask.isDryRun()) {
+            work.remember(ask);
+        }
+        if (dice.chance(0.25)) {
+            life.awaitDone(
+                    client.once("cut " + ask.caller.token(), builders, sending(ask, replace, true), checking(ask)),
+                    5000);
+            life.sleep(dice.spread(2000));
+        }
+        if (dice.chance(0.15)) {
+            client.once("twin " + ask.caller.token(), builders, sending(ask, replace, false), checking(ask));
+        }
+        if (dice.chance(0.1) && !ask.isDryRun()) {
+            Intent.Replace other = work.withAnotherRow(replace);
+            Ask reuse = work.auditor.ask(ask.ledger, ask.binding, other);
+            life.after(
+                    1000 * dice.spread(1000),
+                    () -> client.once(
+                            "reuse " + reuse.caller.token(), builders, sending(reuse, other, false), checking(reuse)));
+        }
+        return client.write("replace " + ask.caller.token(), builders, sending(ask, replace, false), checking(ask))
+                .value();
+    }
+
+    private Function<Engine, UploadResult> sending(Ask ask, Intent.Replace replace, boolean cut) {
+        return engine -> engine.builder()
+                .uploads()
+                .replace(
+                        ask.table(),
+                        ask.caller,
+                        replace.options(),
+                        body(replace.parts().getFirst(), cut),
+                        false);
+    }
+
+    private Consumer<Client.Reply<UploadResult>> checking(Ask ask) {
+        return reply -> {
+            if (reply.refusal() != null) {
+                work.replies.refused(ask, reply.refusal());
+                return;
+            }
+            work.replies.uploaded(ask, reply.value());
+            if (!ask.isDryRun()) {
+                work.replies.committed(ask, reply.value().version());
+            }
+        };
+    }
+
+    private UploadResult inParts(Ask ask, Intent.Replace replace) {
+        List<Csv> parts = replace.parts();
+        parts.addAll(work.split(parts.removeFirst()));
+        Outcome.Opened opened = client.write(
+                        "open " + ask.caller.token(),
+                        builders,
+                        engine -> engine.builder().parts().open(ask.table(), ask.caller, replace.options()),
+                        reply -> {
+                            if (reply.refusal() == null) {
+                                work.auditor.settle(
+                                        ask, "upload " + reply.value().upload());
+                            } else {
+                                work.replies.refused(ask, reply.refusal());
+                            }
+                        })
+                .value();
+        if (opened == null) {
+            return null;
+        }
+        InParts upload = new InParts(ask, opened.upload());
+        boolean saved = dice.shuffled(IntStream.range(0, parts.size()).boxed().toList()).stream()
+                .allMatch(index -> upload.send(parts, index));
+        if (dice.chance(0.15)) {
+            life.after(1000 * dice.spread(300), upload::abort);
+        }
+        // Otherwise it is left idle, for the cleaner.
+        return saved && dice.chance(0.95) ? upload.commit(parts.size()) : null;
+    }
+
+    private void restore(Ledger ledger) {
+        long latest = ledger.now().version();
+        long version = Math.max(1, latest + 2 - dice.spread(latest + 2));
+        Intent.Restore restore = new Intent.Restore(
+                version,
+                dice.chance(0.3) ? work.anyBase(ledger.now()) : null,
+                dice.oneOf(null, null, false, true),
+                false);
+        Ask ask = work.auditor.ask(ledger, restore);
+        work.remember(ask);
+        client.write(
+                "restore " + ask.caller.token(),
+                builders,
+                engine -> engine.builder()
+                        .uploads()
+                        .restore(ask.table(), ask.caller, version, restore.base(), restore.refuse()),
+                checking(ask));
+    }
+
+    private void undo(Ledger ledger, UploadResult upload) {
+        Ask ask = work.auditor.ask(ledger, new Intent.Restore(upload.version() - 1, upload.version(), false, true));
+        long endedSince = ledger.stepOf(upload.version()).sinceMillis();
+        client.write(
+                "undo " + ask.caller.token(),
+                builders,
+                engine -> engine.builder().uploads().undo(ask.table(), ask.caller, upload.upload()),
+                reply -> {
+                    if (reply.refusal() != ErrorCode.UPLOAD_NOT_FOUND
+                            || !isOlderThan(endedSince, work.cluster.settings.idempotencyMillis())) {
+                        checking(ask).accept(reply);
+                    }
+                });
+    }
+
+    /** The listed rows add up to the counts, and show what the table has after the upload. */
+    private void checkReport(Ask ask, UploadResult result) {
+        Function<Engine, List<UploadLog.ReportedRow>> read = engine -> {
+            List<UploadLog.ReportedRow> rows = new ArrayList<>();
+            String cursor = null;
+            do {
+                Page<UploadLog.ReportedRow> page =
+                        engine.builder().log().report(ask.table(), result.upload(), cursor, 16);
+                rows.addAll(page.items());
+                cursor = page.next();
+            } while (cursor != null);
+            return rows;
+        };
+        client.once("report " + ask.caller.token(), builders, read, reply -> {
+            if (reply.refusal() != null) {
+                assertThat(ask.ledger.isOlderThanHistory(ask.binding.sinceMillis)
+                                || !work.auditor.isRemembered(ask.binding))
+                        .as("%s for the report of %s", reply.refusal(), ask)
+                        .isTrue();
+                return;
+            }
+            Function<Predicate<Fate>, Long> count = kind -> reply.value().stream()
+                    .map(UploadLog.ReportedRow::fate)
+                    .filter(kind)
+                    .count();
+            assertThat(new Rebased.Counts(
+                            count.apply(Fate::rebased), count.apply(Fate::kept), count.apply(Fate::overwritten)))
+                    .isEqualTo(result.edits());
+            for (UploadLog.ReportedRow row : ask.isDryRun() ? List.<UploadLog.ReportedRow>of() : reply.value()) {
+                assertThat(Model.row(row.schema(), row.fate().after()))
+                        .isEqualTo(ask.ledger.at(result.version()).rows().get(row.key()));
+            }
+        });
+    }
+
+    private Body body(Csv file, boolean cut) {
+        return file.body(life, dice.oneOf(1, 30, 600), cut);
+    }
+
+    private boolean isOlderThan(long sinceMillis, long ageMillis) {
+        return life.world.nowMillis() - sinceMillis >= ageMillis;
+    }
+
+    /** An open upload in parts. */
+    private final class InParts {
+        private final Ask ask;
+        private final long id;
+        private boolean aborting;
+        private String end;
+
+        InParts(Ask ask, long id) {
+            this.ask = ask;
+            this.id = id;
+        }
+
+        /** Sometimes sends other rows first. If that try's outcome is open, it may yet land, so those rows stay. */
+        boolean send(List<Csv> parts, int index) {
+            String what = "part " + ask.caller.token();
+            Csv real = parts.get(index);
+            if (dice.chance(0.15) && !real.ragged()) {
+                Csv first = new Csv(
+                        real.header(), real.rows().subList(0, real.rows().size() / 2), false);
+                CompletableFuture<Client.Reply<Long>> reply =
+                        client.once(what, builders, sending(first, index), this::checkPart);
+                if (!life.awaitDone(reply, 3000) || reply.join() == null) {
+                    parts.set(index, first);
+                }
+            }
+            return client.untilAnswered(what, builders, sending(parts.get(index), index), this::checkPart)
+                            .refusal()
+                    == null;
+        }
+
+        UploadResult commit(int parts) {
+            Caller caller = new Caller(ask.caller.token(), ask.binding.key + "-commit");
+            boolean waits = dice.chance(0.8);
+            Function<Engine, UploadResult> request = engine -> {
+                engine.builder().parts().commit(ask.table(), caller, id, parts);
+                return waits ? engine.builder().parts().awaitResult(ask.table(), id) : null;
+            };
+            return client.write("commit " + ask.caller.token(), builders, request, reply -> {
+                        if (waits || reply.refusal() != null) {
+                            ended(reply.value(), reply.refusal());
+                        }
+                    })
+                    .value();
+        }
+
+        void abort() {
+            aborting = true;
+            client.once(
+                    "abort " + ask.caller.token(),
+                    builders,
+                    engine -> engine.builder().log().abort(ask.table(), id),
+                    reply -> {
+                        Outcome.Ended ended = reply.value();
+                        ended(
+                                ended == null ? null : ended.result(),
+                                ended == null
+                                        ? reply.refusal()
+                                        : ended.problem() == null
+                                                ? null
+                                                : ended.problem().code());
+                    });
+        }
+
+        private Function<Engine, Long> sending(Csv part, int index) {
+            return engine ->
+                    engine.builder().parts().putPart(ask.table(), id, index + 1, body(part, dice.chance(0.05)), false);
+        }
+
+        /** A try that comes late finds the upload closed, however it ended. */
+        private void checkPart(Client.Reply<Long> reply) {
+            if (reply.refusal() != null
+                    && reply.refusal() != ErrorCode.UPLOAD_CLOSED
+                    && !isForgotten(reply.refusal())) {
+                work.replies.checkJustified(ask, reply.refusal());
+            }
+        }
+
+        private void ended(UploadResult result, ErrorCode refusal) {
+            if (isForgotten(refusal)) {
+                return;
+            }
+            if (result != null) {
+                work.replies.uploaded(ask, result);
+            } else if (refusal == ErrorCode.UPLOAD_CLOSED) {
+                assertThat(aborting || isOlderThan(ask.binding.sinceMillis, work.cluster.settings.uploadIdleMillis()))
+                        .as("a reason to abort %s", ask)
+                        .isTrue();
+            } else {
+                work.replies.checkJustified(ask, refusal);
+            }
+            String outcome = result != null ? "version " + result.version() : refusal.code();
+            assertThat(outcome).as("the end of %s", ask).isEqualTo(Objects.requireNonNullElse(end, outcome));
+            end = outcome;
+            if (result == null) {
+                work.atTheEnd(() -> assertThat(ask.commits)
+                        .as("%s was refused, but has versions", ask)
+                        .isEmpty());
+            }
+        }
+
+        private boolean isForgotten(ErrorCode refusal) {
+            return refusal == ErrorCode.UPLOAD_NOT_FOUND && !work.auditor.isRemembered(ask.binding);
+        }
+    }
+}

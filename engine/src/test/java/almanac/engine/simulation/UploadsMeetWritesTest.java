@@ -1,0 +1,213 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.SHORT_HISTORY_MILLIS;
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.Body;
+import almanac.engine.upload.Preview;
+import almanac.engine.upload.Rebased;
+import almanac.engine.upload.UploadResult;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** How an upload and other writes meet. Each story is played on a small table and on a large one. */
+class UploadsMeetWritesTest {
+    @Test
+    void editsAfterTheBaseAreAppliedLastDeletesToo() {
+        play(scene -> {
+            Scene.OpenUpload upload = scene.open("", "id,a,b", "x,2,2", "y,2,2", "z,2,2");
+            scene.put("x", "a=mine");
+            scene.delete("y");
+            scene.delete("z");
+            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(3, 0, 0));
+            assertThat(scene.rows()).containsExactly("x,mine,");
+        });
+    }
+
+    @Test
+    void patchAfterTheBaseTakesItsOtherColumnsFromTheFileOrStaysWhole() {
+        play(scene -> {
+            Scene.OpenUpload upload = scene.open("", "id,a,b", "x,2,2");
+            scene.patch("x", "a=mine");
+            scene.patch("y", "a=mine");
+            upload.finish();
+            assertThat(scene.rows()).containsExactly("x,mine,2", "y,mine,1");
+        });
+    }
+
+    @Test
+    void editAfterTheBaseRefusesAnUploadThatAskedForThat() {
+        play(scene -> {
+            Scene.OpenUpload upload = scene.open("on_conflict=refuse", "id,a,b", "x,2,2");
+            scene.patch("x", "a=mine");
+            assertRefused(ErrorCode.CONFLICT, upload::finish);
+            assertThat(scene.rows()).containsExactly("x,mine,1", "y,1,1");
+        });
+    }
+
+    @Test
+    void badBaseIsRefusedAtTheOpening() {
+        play(scene -> {
+            scene.patch("x", "a=mine");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.open("base=1", "id,a,b", "x,2,2"));
+            assertRefused(ErrorCode.INVALID_BASE, () -> scene.open("base=3", "id,a,b", "x,2,2"));
+        });
+    }
+
+    @Test
+    void baseOlderThanTheHistoryHasExpired() {
+        Scene.large(scene -> {
+            scene.replace("", file(2, "1"));
+            scene.delete("k0");
+            scene.outside.sleep(2 * SHORT_HISTORY_MILLIS);
+            assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.open("base=1&on_conflict=rebase", file(2, "2")));
+        });
+    }
+
+    @Test
+    void uploadRestoreOrDropAfterTheBaseAlwaysWins() {
+        List<Consumer<Scene>> rivals =
+                List.of(scene -> scene.replace("", "id,a,b", "x,3,3"), scene -> scene.restore(1), Scene::drop);
+        rivals.forEach(rival -> play(scene -> {
+            Scene.OpenUpload upload = scene.open("on_conflict=rebase", "id,a,b", "x,2,2");
+            rival.accept(scene);
+            assertRefused(ErrorCode.CONFLICT, upload::finish);
+            assertThat(scene.ledger.now().version()).isEqualTo(2);
+        }));
+    }
+
+    @Test
+    void fixAddedRowAndDeletionOutliveFilesThatDoNotKnowOfThem() {
+        play(scene -> {
+            scene.patch("x", "a=mine");
+            scene.delete("y");
+            scene.put("z", "a=mine");
+            for (int night = 0; night < 2; night++) {
+                assertThat(scene.replace("", "id,a,b", "x,1,1", "y,1,1").edits())
+                        .isEqualTo(new Rebased.Counts(0, 3, 0));
+                assertThat(scene.rows()).containsExactly("x,mine,1", "z,mine,");
+            }
+        });
+    }
+
+    @Test
+    void fileChangesOnlyTheCellsThatItChanged() {
+        play(scene -> {
+            scene.patch("x", "a=mine");
+            scene.patch("y", "a=mine");
+            scene.replace("", "id,a,b", "x,1,2", "y,2,1");
+            assertThat(scene.rows()).containsExactly("x,mine,2", "y,2,1");
+        });
+    }
+
+    @Test
+    void fileThatAddsRemovesOrRewritesARowStandsAndSaysSo() {
+        play(scene -> {
+            scene.patch("x", "a=mine");
+            scene.delete("y");
+            scene.put("z", "a=mine");
+            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits()).isEqualTo(new Rebased.Counts(0, 0, 3));
+            assertThat(scene.rows()).containsExactly("y,2,1", "z,2,2");
+        });
+    }
+
+    @Test
+    void declaredBaseOrOverwriteReplacesEarlierEdits() {
+        List.of("base=3", "overwrite_edits=true")
+                .forEach(query -> play(scene -> {
+                    scene.patch("x", "a=mine");
+                    scene.put("z", "a=mine");
+                    assertThat(scene.replace(query, "id,a,b", "x,1,1").edits()).isEqualTo(new Rebased.Counts(0, 0, 2));
+                    assertThat(scene.rows()).containsExactly("x,1,1");
+                }));
+    }
+
+    @Test
+    void columnThatAStayingEditWroteCannotBeRemoved() {
+        play(scene -> {
+            scene.patch("x", "b=mine");
+            assertRefused(ErrorCode.SCHEMA_MISMATCH, () -> scene.replace("", "id,a", "x,1"));
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace("allow_schema_change=true", "id,a", "x,1"));
+            scene.put("x", "a=mine");
+            scene.replace("allow_schema_change=true", "id,a", "x,1");
+            assertThat(scene.rows()).containsExactly("x,mine");
+        });
+    }
+
+    @Test
+    void keyColumnCannotChange() {
+        play(scene -> assertRefused(
+                ErrorCode.CONFLICT, () -> scene.replace("key=a&allow_schema_change=true", "a,id,b", "1,x,1")));
+    }
+
+    @Test
+    void tableKeepsTheOrderAndSpellingOfItsColumns() {
+        play(scene -> {
+            scene.replace("", "ID,B,A", "x,b,a");
+            assertThat(scene.outside.await(scene.export(null, 0)).rows.getFirst())
+                    .containsExactly(Map.entry("id", "x"), Map.entry("a", "a"), Map.entry("b", "b"));
+        });
+    }
+
+    @Test
+    void undoBringsBackWhatWasOverwrittenAndKeepsEditsDuringAndAfter() {
+        play(scene -> {
+            scene.patch("x", "a=before");
+            Scene.OpenUpload upload = scene.open("overwrite_edits=true", "id,a,b", "x,2,2", "y,2,2");
+            scene.patch("y", "a=during");
+            UploadResult result = upload.finish();
+            scene.patch("x", "b=after");
+            scene.undo(result);
+            assertThat(scene.rows()).containsExactly("x,before,after", "y,during,1");
+        });
+    }
+
+    @Test
+    void retryOfAnUploadThatWasCutShortKeepsItsBase() {
+        play(scene -> {
+            Ask ask = scene.upload(TABLE, "overwrite_edits=true", "id,a,b", "x,2,2");
+            Body cut =
+                    () -> CompletableFuture.failedFuture(ErrorCode.REQUEST_TIMEOUT.because("The connection was cut."));
+            assertRefused(ErrorCode.REQUEST_TIMEOUT, () -> scene.call(engine -> Scene.replace(engine, ask, cut)));
+            scene.patch("x", "a=mine");
+            scene.send(ask);
+            assertThat(scene.rows()).containsExactly("x,mine,2");
+        });
+    }
+
+    @Test
+    void dryRunSeesNoChangeInColumnsThatOnlyStandInAnotherOrder() {
+        Scene.small(scene -> {
+            Ask dryRun = scene.upload(TABLE, "dry_run=true", "id,b,a", "x,2,1");
+            Deque<CompletableFuture<byte[]>> pieces = new ArrayDeque<>(List.of(
+                    CompletableFuture.completedFuture("id,b,a\nx,2,1\n".getBytes(UTF_8)), new CompletableFuture<>()));
+            CompletableFuture<byte[]> end = pieces.getLast();
+            CompletableFuture<UploadResult> result =
+                    scene.front.serve(engine -> Scene.replace(engine, dryRun, pieces::remove));
+            scene.cluster.within(1000, "the header is read", pieces::isEmpty);
+            scene.send(scene.auditor.ask(
+                    scene.ledger, new Intent.Create(Model.of("id", new TreeSet<>(List.of("a", "b")), Map.of()))));
+            scene.put("x", "a=1", "b=2");
+            scene.outside.sleep(100);
+            end.complete(new byte[0]);
+            assertThat(scene.outside.await(result).preview()).isEqualTo(new Preview(0, 0, 0, List.of()));
+        });
+    }
+
+    private static void play(Consumer<Scene> story) {
+        Consumer<Scene> firstFile = scene -> scene.replace("", "id,a,b", "x,1,1", "y,1,1");
+        Scene.small(firstFile.andThen(story));
+        Scene.large(firstFile.andThen(story));
+    }
+}

@@ -1,0 +1,173 @@
+package almanac.engine.simulation;
+
+import almanac.engine.TableName;
+import almanac.engine.port.RowSorter;
+import almanac.engine.upload.UploadOptions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** What the clients of one seed share: the tables, and the choices of keys, values, files and options. */
+final class Workload {
+    static final List<String> COLUMNS = List.of("a", "b", "c", "d");
+
+    final Cluster cluster;
+    final Dice dice;
+    final boolean hasFaults;
+    final Auditor auditor;
+    final Replies replies;
+    final Client client;
+    final Readers readers;
+    final List<Ledger> tables;
+    final List<Runnable> lastChecks = new ArrayList<>();
+
+    private final int keys;
+    private final Map<TableName, Ask> recentAsks = new HashMap<>();
+    private int uniques;
+
+    Workload(Cluster cluster, boolean hasFaults, Map<String, Integer> tally) {
+        this.cluster = cluster;
+        this.dice = cluster.world.dice;
+        this.hasFaults = hasFaults;
+        auditor = new Auditor(cluster);
+        replies = new Replies(auditor);
+        client = new Client(cluster, tally);
+        readers = new Readers(this);
+        keys = dice.oneOf(4, 20, 80);
+        tables = IntStream.range(0, dice.oneOf(1, 2, 3))
+                .mapToObj(index -> auditor.ledger(new TableName("acme", "t" + index)))
+                .toList();
+    }
+
+    void atTheEnd(Runnable check) {
+        lastChecks.add(check);
+    }
+
+    void remember(Ask ask) {
+        recentAsks.put(ask.table(), ask);
+    }
+
+    Ask recentAsk(Ledger ledger) {
+        return recentAsks.get(ledger.name);
+    }
+
+    Ledger anyTable() {
+        return dice.among(tables);
+    }
+
+    String anyKey() {
+        return key(dice.below(keys));
+    }
+
+    String uniqueKey() {
+        return "once-" + uniques++;
+    }
+
+    /** Few, so that an edit and a file often happen to agree. */
+    String anyValue() {
+        return dice.oneOf("", "1", "2", "3", "é", "007", "a value that is longer than the others");
+    }
+
+    long recentVersion(long latest) {
+        return latest + 1 - dice.spread(latest + 2);
+    }
+
+    long anyBase(Model table) {
+        return dice.chance(0.05) ? table.version() + 50 : recentVersion(table.version());
+    }
+
+    /** Mostly the table's own columns. */
+    Model shapeFor(Model table) {
+        if (table.exists() && dice.chance(0.75)) {
+            return Model.of(table.key(), table.columns(), Map.of());
+        }
+        Set<String> columns = new TreeSet<>(COLUMNS);
+        columns.removeIf(column -> dice.chance(table.columns().contains(column) ? 0.15 : 0.4));
+        return Model.of(dice.chance(0.1) ? "sku" : "id", columns, Map.of());
+    }
+
+    /** In any order and letter case, but with the key first. */
+    List<String> headerFor(Model shape) {
+        List<String> header = dice.shuffled(shape.columns());
+        header.addFirst(shape.key());
+        header.replaceAll(column -> dice.chance(0.1) ? column.toUpperCase(Locale.ROOT) : column);
+        return header;
+    }
+
+    /** A file that is mostly like the previous one, as a nightly file is. */
+    Intent.Replace anyUpload(Model table) {
+        Model shape = shapeFor(table);
+        double change = dice.oneOf(0.0, 0.1, 0.5);
+        double size = dice.chance(0.05) ? 0 : 0.7;
+        List<Map<String, String>> rows = new ArrayList<>();
+        for (int index = 0; index < keys && size > 0; index++) {
+            Map<String, String> old = table.file().get(key(index));
+            if (table.file().isEmpty() || dice.chance(change) ? dice.chance(size) : old != null) {
+                rows.add(row(shape, key(index), old, change));
+            }
+        }
+        if (!rows.isEmpty() && dice.chance(0.15)) {
+            Map<String, String> twin = dice.among(rows);
+            rows.add(row(shape, twin.get(shape.key()), twin, 0.3));
+        }
+        boolean namesKey = dice.chance(0.3);
+        UploadOptions options = new UploadOptions(
+                namesKey ? shape.key() : null,
+                dice.chance(0.2) ? anyBase(table) : null,
+                dice.oneOf(null, null, null, false, false, true),
+                dice.oneOf(null, null, null, false, true),
+                dice.chance(0.12),
+                dice.chance(0.9),
+                dice.oneOf(RowSorter.Duplicates.values()),
+                dice.chance(0.5),
+                dice.chance(0.7),
+                null,
+                null);
+        List<String> header = namesKey ? dice.shuffled(headerFor(shape)) : headerFor(shape);
+        return new Intent.Replace(
+                options,
+                shape.key(),
+                new ArrayList<>(List.of(new Csv(header, dice.shuffled(rows), dice.chance(0.03)))));
+    }
+
+    Intent.Replace withAnotherRow(Intent.Replace replace) {
+        Csv file = replace.parts().getFirst();
+        List<Map<String, String>> rows = new ArrayList<>(file.rows());
+        rows.add(row(Model.of(replace.key(), new TreeSet<>(COLUMNS), Map.of()), uniqueKey(), null, 1));
+        return new Intent.Replace(
+                replace.options(), replace.key(), List.of(new Csv(file.header(), rows, file.ragged())));
+    }
+
+    /** Each part has the columns after the first in an order of its own. */
+    List<Csv> split(Csv file) {
+        int count = 1 + dice.below(3);
+        List<Csv> parts = new ArrayList<>();
+        for (int part = 0, size = file.rows().size(); part < count; part++) {
+            List<String> header =
+                    dice.shuffled(file.header().subList(1, file.header().size()));
+            header.addFirst(file.header().getFirst());
+            parts.add(new Csv(
+                    header,
+                    file.rows().subList(size * part / count, size * (part + 1) / count),
+                    file.ragged() && part == 0));
+        }
+        return parts;
+    }
+
+    private Map<String, String> row(Model shape, String key, Map<String, String> old, double change) {
+        Map<String, String> row = Model.project(Objects.requireNonNullElse(old, Map.of()), shape.columns());
+        row.replaceAll((_, value) -> old == null || dice.chance(change) ? anyValue() : value);
+        row.put(shape.key(), key);
+        return row;
+    }
+
+    private static String key(int index) {
+        return (index % 3 == 0 ? "a-longer-key-" : "k") + index;
+    }
+}
