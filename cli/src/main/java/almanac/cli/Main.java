@@ -3,9 +3,11 @@ package almanac.cli;
 import almanac.cli.bench.BenchCommand;
 import almanac.cli.demo.DemoCommand;
 import almanac.cli.operate.AccessCommands;
+import almanac.cli.operate.BackupCommand;
 import almanac.cli.operate.ClusterCommands;
 import almanac.cli.operate.LocalCommands;
 import almanac.cli.operate.NodeCommand;
+import almanac.cli.operate.RecoverCommand;
 import almanac.cli.operate.StatusCommands;
 import almanac.cli.table.EditCommands;
 import almanac.cli.table.ExportCommand;
@@ -62,6 +64,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             StatusCommands.Inspect.class,
             ClusterCommands.class,
             NodeCommand.class,
+            BackupCommand.class,
+            RecoverCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class
         },

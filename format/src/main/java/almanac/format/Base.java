@@ -30,7 +30,7 @@ public record Base(
 
     /** The base of a table that is made empty at a version. */
     public Base create(long atVersion, Schema columns) {
-        return new Base(atVersion, replacedAt, columns, FileSet.EMPTY, past, oldestVersion);
+        return new Base(atVersion, replacedAt, columns, FileSet.EMPTY, past, oldestFrom(atVersion));
     }
 
     /** The base after an upload, a restore or (without a schema) a drop. It remembers {@code keep} earlier ones. */
@@ -39,12 +39,17 @@ public record Base(
         if (schema != null) {
             earlier.addFirst(new Past(version, owner(), revision));
         }
-        long oldest = oldestVersion;
+        long oldest = oldestFrom(atVersion);
         while (earlier.size() > keep) {
             earlier.removeLast();
             oldest = earlier.isEmpty() ? atVersion : earlier.getLast().version();
         }
         return new Base(atVersion, atVersion, columns, data, List.copyOf(earlier), oldest);
+    }
+
+    /** A name's history begins with its first base, which after a recovery is not at version 1. */
+    private long oldestFrom(long nextVersion) {
+        return version == 0 ? nextVersion : oldestVersion;
     }
 
     public Base withFiles(FileSet moved) {

@@ -21,7 +21,8 @@ public record Commit(
         EDIT,
         REPLACE,
         RESTORE,
-        DROP
+        DROP,
+        RECOVER
     }
 
     Commit map(UnaryOperator<FileRef> move) {

@@ -48,6 +48,11 @@ public record Snapshot(
         return advance(stored, next, newBase, List.copyOf(newEdits));
     }
 
+    /** The same snapshot under a later version, for the jump that follows a recovery. */
+    public Snapshot numbered(long later) {
+        return new Snapshot(later, seed, base, edits, outcomes, purgedThrough, commit, links);
+    }
+
     /** The same rows with adjacent runs of edits or outcomes merged. Unchanged unless all the inputs are still there. */
     public Snapshot compact(List<Run> inputs, Run output, long purged) {
         List<Run> newEdits = substitute(edits, inputs, output);

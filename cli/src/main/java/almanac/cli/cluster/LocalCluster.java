@@ -48,10 +48,15 @@ public final class LocalCluster {
 
     /** Makes a new cluster's files, and starts nothing. */
     public static LocalCluster create(Path dir, Layout layout) throws IOException {
+        LocalCluster cluster = createUnformatted(dir, layout);
+        cluster.config.with(Role.POINTER).forEach(node -> PointerService.format(cluster.config, node));
+        return cluster;
+    }
+
+    /** The same without a map, which a recovery brings. */
+    public static LocalCluster createUnformatted(Path dir, Layout layout) throws IOException {
         layout.nodes().forEach(Ports::requireFree);
-        ClusterConfig config = ClusterFiles.create(dir, layout.nodes(), layout.settings());
-        config.with(Role.POINTER).forEach(node -> PointerService.format(config, node));
-        return new LocalCluster(config);
+        return new LocalCluster(ClusterFiles.create(dir, layout.nodes(), layout.settings()));
     }
 
     public static LocalCluster open(Path dir) {
@@ -128,6 +133,20 @@ public final class LocalCluster {
             launch(node);
         }
         awaitReady(List.of(node));
+    }
+
+    /** Starts one node unless it is running, and doesn't wait for it. */
+    public void launch(String id) throws IOException {
+        NodeConfig node = config.node(id);
+        if (process(node).isEmpty()) {
+            Ports.requireFree(node);
+            launch(node);
+        }
+    }
+
+    /** Whether every node's host is this machine's loopback address. */
+    public boolean isOnThisMachine() {
+        return config.nodes().stream().allMatch(node -> node.host().equals(Ports.LOOPBACK));
     }
 
     /** Ends one node with SIGKILL, as a crash would, and waits until it is gone. */

@@ -2,7 +2,6 @@ package almanac.cli.operate;
 
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.ClusterFolder;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Output;
@@ -14,15 +13,11 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** A whole cluster on this machine. */
 public final class LocalCommands {
-    private static final Layout STANDARD = Layout.standard(Ports.DEFAULT_FIRST);
-
     private LocalCommands() {}
 
     @Command(
@@ -38,33 +33,8 @@ public final class LocalCommands {
         @Mixin
         ClusterFolder folder = new ClusterFolder();
 
-        @Option(
-                names = "--port",
-                paramLabel = "P",
-                description = "The first of at most 200 ports. Default: ${DEFAULT-VALUE}.")
-        int port = STANDARD.firstPort();
-
-        @Option(names = "--serving", paramLabel = "N", description = "Serving nodes. Default: ${DEFAULT-VALUE}.")
-        int serving = STANDARD.serving();
-
-        @Option(names = "--stores", paramLabel = "N", description = "Store nodes. Default: ${DEFAULT-VALUE}.")
-        int stores = STANDARD.stores();
-
-        @Option(names = "--committers", paramLabel = "N", description = "Commit nodes. Default: ${DEFAULT-VALUE}.")
-        int committers = STANDARD.committers();
-
-        @Option(names = "--builders", paramLabel = "N", description = "Build nodes. Default: ${DEFAULT-VALUE}.")
-        int builders = STANDARD.builders();
-
-        @Option(
-                names = "--serving-dir",
-                paramLabel = "FOLDER",
-                description = "Keep the serving nodes' folders here, such as on a RAM disk.")
-        @Nullable
-        Path servingParent;
-
-        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for cluster.json.")
-        Map<String, String> settings = new LinkedHashMap<>();
+        @Mixin
+        LayoutOptions options = new LayoutOptions();
 
         @Mixin
         Output output = new Output();
@@ -72,7 +42,7 @@ public final class LocalCommands {
         @Override
         public Integer call() throws IOException, InterruptedException {
             Path dir = folder.namedOrStandard();
-            Layout layout = new Layout(port, serving, stores, committers, builders, settings, servingParent);
+            Layout layout = options.layout();
             LocalCluster cluster = LocalCluster.exists(dir) ? reopen(dir, layout) : LocalCluster.create(dir, layout);
             long startNanos = System.nanoTime();
             int started;
@@ -103,11 +73,12 @@ public final class LocalCommands {
         private LocalCluster reopen(Path dir, Layout asked) throws IOException {
             LocalCluster cluster = LocalCluster.open(dir);
             ClusterConfig config = cluster.config();
-            if (!asked.nodes().equals(STANDARD.nodes()) && !asked.nodes().equals(config.nodes())) {
+            if (!asked.nodes().equals(LayoutOptions.STANDARD.nodes())
+                    && !asked.nodes().equals(config.nodes())) {
                 output.remark("The cluster exists, so it keeps the nodes and ports in its cluster.json.");
             }
             Map<String, String> merged = new LinkedHashMap<>(config.settings());
-            merged.putAll(settings);
+            merged.putAll(asked.settings());
             if (merged.equals(config.settings())) {
                 return cluster;
             }

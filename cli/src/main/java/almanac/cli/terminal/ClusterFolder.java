@@ -24,7 +24,17 @@ public final class ClusterFolder {
         return (named != null ? named : STANDARD).toAbsolutePath().normalize();
     }
 
-    Path namedOrLastStarted() throws IOException {
+    /** The cluster, unless it is known to be stopped. */
+    public LocalCluster running() throws IOException {
+        Path dir = namedOrLastStarted();
+        LocalCluster cluster = LocalCluster.open(dir);
+        if (cluster.isDown()) {
+            throw new Failure(Exit.UNAVAILABLE, "the cluster is not running. Start it with: almanac up --dir " + dir);
+        }
+        return cluster;
+    }
+
+    public Path namedOrLastStarted() throws IOException {
         if (named == null && Files.exists(LAST_STARTED)) {
             Path last = Path.of(Files.readString(LAST_STARTED));
             if (LocalCluster.exists(last)) {

@@ -53,11 +53,7 @@ public final class Connection {
                     Exit.UNAVAILABLE,
                     "there is no cluster in " + dir + ". Start one with `almanac up`, or name one with --dir or --url");
         }
-        LocalCluster cluster = LocalCluster.open(dir);
-        if (cluster.isDown()) {
-            throw new Failure(Exit.UNAVAILABLE, "the cluster is not running. Start it with: almanac up --dir " + dir);
-        }
-        return urlsOf(cluster);
+        return urlsOf(folder.running());
     }
 
     /** The local admin token goes only to its own cluster's nodes. */

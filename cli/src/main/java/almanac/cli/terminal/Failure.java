@@ -3,6 +3,9 @@ package almanac.cli.terminal;
 import almanac.cli.cluster.ClusterException;
 import almanac.client.AlmanacClientException;
 import almanac.client.OutcomeUnknownException;
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.server.backup.BackupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -53,6 +56,11 @@ public final class Failure extends RuntimeException {
                     case Failure failure -> failure;
                     case AlmanacClientException e -> new Failure(Exit.of(e), errorOf(e));
                     case ClusterException e -> new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
+                    case BackupException e -> new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
+                    case AlmanacException e ->
+                        new Failure(
+                                e.code() == ErrorCode.UNAVAILABLE ? Exit.UNAVAILABLE : Exit.FAILED,
+                                e.problem().message());
                     case IllegalArgumentException e -> new Failure(Exit.USAGE, String.valueOf(e.getMessage()));
                     case IOException e -> new Failure(Exit.FAILED, describe(e));
                     case UncheckedIOException e

@@ -5,7 +5,9 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.format.Address;
@@ -135,7 +137,19 @@ final class Draft {
     void replace(Commit.Kind kind, String token, long upload, long rows, Base base, List<Run> edits) {
         long now = node.scheduler().wallMillis();
         Commit commit = new Commit(kind, revision, now, List.of(token), upload, rows, Commit.NO_CHANGE);
-        set(new Table(table.snapshot().replace(stored(), commit, base.encode(), edits), base));
+        Snapshot next = table.snapshot().replace(stored(), commit, base.encode(), edits);
+        set(new Table(next.numbered(base.version()), base));
+    }
+
+    /** The version of the next base. A name's first lies above all that a lost cluster may have given it. */
+    long nextVersion() {
+        if (table.version() > 0) {
+            return table.version() + 1;
+        }
+        Versioned<Recovered> recovered = node.catalog().read(Recovered.FAMILY, "");
+        // The mirror of a node that has just started may not show the record yet.
+        transaction.require(recovered.unchanged());
+        return recovered.value() == null ? 1 : recovered.get().version() + 1;
     }
 
     void set(Table next) {

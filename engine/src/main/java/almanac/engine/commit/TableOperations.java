@@ -67,7 +67,7 @@ final class TableOperations {
 
     private Outcome create(Request request, Schema schema) {
         if (!table.exists()) {
-            Base base = table.base().create(table.version() + 1, schema);
+            Base base = table.base().create(draft.nextVersion(), schema);
             draft.replace(Commit.Kind.CREATE, request.token(), 0, 0, base, List.of());
             place();
         } else if (!table.schema().hasShapeOf(schema)) {
@@ -220,7 +220,7 @@ final class TableOperations {
     private Base nextBase(@Nullable Schema schema, FileSet data) {
         return table.base()
                 .replace(
-                        table.version() + 1,
+                        draft.nextVersion(),
                         draft.revision(),
                         schema,
                         data,

@@ -31,9 +31,13 @@ public final class StoredFiles {
     private final Set<Long> folded = ConcurrentHashMap.newKeySet();
 
     public StoredFiles(ObjectStore store, Settings settings) {
+        this(store, settings.cacheBytes(), settings.sizes().inlineBytes());
+    }
+
+    public StoredFiles(ObjectStore store, long cacheBytes, int smallBytes) {
         this.store = store;
-        this.cache = new ByteCache(settings.cacheBytes());
-        this.smallBytes = settings.sizes().inlineBytes();
+        this.cache = new ByteCache(cacheBytes);
+        this.smallBytes = smallBytes;
     }
 
     /** Small files are read whole, and cached. */

@@ -6,6 +6,7 @@ import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Transaction;
@@ -96,6 +97,7 @@ public final class Cleaner {
         Set<Long> open = openOwners();
         List<Versioned<Sweep>> sweeps = catalog.list(Sweep.FAMILY, "");
         List<Versioned<Pointer>> pointers = catalog.list(Pointer.FAMILY, "");
+        boolean onHold = !catalog.list(Hold.FAMILY, "").isEmpty();
         List<FileRef> pins = catalog.stream(Claims.Claim.FAMILY, "", "")
                 .map(claim -> claim.get().pinned())
                 .filter(Objects::nonNull)
@@ -103,10 +105,12 @@ public final class Cleaner {
 
         Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
         delete(parts, owner -> !open.contains(owner));
-        delete(bases, owner -> !open.contains(owner) && !live.bases().contains(owner));
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> open.contains(owner) || live.owners().contains(owner));
-        sweep(sweeps, horizon, lasting, unnamed);
+        if (!onHold) {
+            delete(bases, owner -> !open.contains(owner) && !live.bases().contains(owner));
+            sweep(sweeps, horizon, lasting, unnamed);
+        }
         condemn(revision, sweeps, unnamed);
         for (long claim : packs.keySet()) {
             if (!open.contains(claim)) {

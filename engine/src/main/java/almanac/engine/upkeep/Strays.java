@@ -5,6 +5,7 @@ import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
@@ -43,6 +44,15 @@ final class Strays {
                     ? isIdle(record)
                     : isStray(record.key(), upload.progress().builder(), seen)) {
                 writes.send(upload.table(), new Operation.CloseUpload(upload, record.unchanged(), upload.aborted()));
+            }
+        }
+        for (Versioned<Hold> hold : catalog.list(Hold.FAMILY, "")) {
+            // A renewal changes the generation, and so starts the count again.
+            String renewal = hold.key() + "@" + hold.generation();
+            int rounds = silences.getOrDefault(renewal, 0) + 1;
+            seen.put(renewal, rounds);
+            if (rounds > Hold.LAPSES_AFTER_ROUNDS) {
+                catalog.swap(new Transaction().delete(hold.unchanged()));
             }
         }
         silences = seen;

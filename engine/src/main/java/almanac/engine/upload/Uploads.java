@@ -86,8 +86,9 @@ public final class Uploads {
         if (status.state() != Upload.State.COMMITTED) {
             throw ErrorCode.CONFLICT.because("Only a committed upload can be undone.");
         }
-        long version = requireNonNull(status.end()).orThrow().version();
-        return restore(table, caller, new Restore(version - 1, upload, UploadOptions.ofRestore(version, false)));
+        UploadResult result = requireNonNull(status.end()).orThrow();
+        long before = result.created() ? 0 : result.version() - 1;
+        return restore(table, caller, new Restore(before, upload, UploadOptions.ofRestore(result.version(), false)));
     }
 
     private UploadResult restore(TableName table, Caller caller, Restore restore) {
@@ -95,9 +96,7 @@ public final class Uploads {
         Function<UploadWorkflow, Outcome> work = workflow -> {
             Table current = node.table(table);
             workflow.upload().checkOpening(current, history);
-            if (restore.undo() != 0
-                    && (restore.version() == 0
-                            || !history.at(table, restore.version()).exists())) {
+            if (restore.undo() != 0 && restore.version() == 0) {
                 // The upload made the table, so only the edits since are left.
                 return workflow.stageAndCommit(new Replacement(current.schema(), FileSet.EMPTY, List.of()), List.of());
             }

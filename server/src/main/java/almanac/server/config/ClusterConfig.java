@@ -87,6 +87,11 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         return readSecret(ADMIN_TOKEN);
     }
 
+    /** Nodes take the new token when they next start. */
+    public void replaceAdminToken(String token) throws IOException {
+        writeSynced(folder.resolve(ADMIN_TOKEN), token);
+    }
+
     public String secret() {
         return readSecret(SECRET);
     }

@@ -1,0 +1,103 @@
+package almanac.cli.operate;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.terminal.ClusterFolder;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Progress;
+import almanac.cli.terminal.Text;
+import almanac.server.backup.Backup;
+import almanac.server.backup.Recovery;
+import almanac.server.backup.Tally;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = {
+            "Copy a running cluster, as it is at one moment, into a folder.",
+            "It holds every table's rows and idempotency outcomes, the tenants and the tokens, but no history and no"
+                    + " open upload. Large files that the folder has already are not copied again."
+        },
+        footer = {"  almanac backup /mnt/backups --dir prod --keep 7", "  almanac backup /mnt/backups --verify"})
+public final class BackupCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FOLDER", description = "Where the backups are.")
+    Path target = Path.of("");
+
+    @Mixin
+    ClusterFolder folder = new ClusterFolder();
+
+    @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but the newest N backups there.")
+    int keep = Integer.MAX_VALUE;
+
+    @Option(names = "--verify", description = "Make no backup. Check every byte of the newest, or of the one named.")
+    boolean verify;
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException {
+        if (keep < 1) {
+            throw new Failure(Exit.USAGE, "--keep must be at least 1");
+        }
+        if (verify) {
+            verify();
+        } else {
+            take();
+        }
+        return Exit.OK.code();
+    }
+
+    static Progress showing(String doing, Tally tally) {
+        return new Progress(
+                false, () -> doing + ": " + Text.count(tally.tables(), "table") + ", " + Text.bytes(tally.bytes()));
+    }
+
+    private void take() throws IOException {
+        LocalCluster cluster = folder.running();
+        Tally tally = new Tally();
+        Backup.Result backup;
+        try (Progress _ = showing("Backing up", tally)) {
+            backup = Backup.take(cluster.config(), target.toAbsolutePath().normalize(), keep, tally);
+        }
+        output.result(
+                Map.of(
+                        "file", backup.file().toString(),
+                        "revision", backup.revision(),
+                        "tables", backup.tables(),
+                        "open_uploads", backup.openUploads(),
+                        "copied_bytes", backup.copiedBytes(),
+                        "reused_bytes", backup.reusedBytes()),
+                () -> "Backed up %s to %s: %s copied, %s there already."
+                        .formatted(
+                                Text.count(backup.tables(), "table"),
+                                backup.file(),
+                                Text.bytes(backup.copiedBytes()),
+                                Text.bytes(backup.reusedBytes())));
+        if (backup.openUploads() > 0) {
+            output.remark("Left out: " + Text.count(backup.openUploads(), "open upload") + ".");
+        }
+    }
+
+    private void verify() throws IOException {
+        Tally tally = new Tally();
+        Recovery.Result backup;
+        try (Progress _ = showing("Checking", tally)) {
+            backup = Recovery.of(target).verify(tally);
+        }
+        String time = Instant.ofEpochMilli(backup.backupMillis()).toString();
+        output.result(
+                Map.of("file", backup.file().toString(), "time", time, "tables", backup.tables()),
+                () -> "%s is intact: %s as of %s."
+                        .formatted(backup.file(), Text.count(backup.tables(), "table"), time));
+    }
+}

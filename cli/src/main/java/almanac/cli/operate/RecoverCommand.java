@@ -1,0 +1,111 @@
+package almanac.cli.operate;
+
+import almanac.cli.cluster.Layout;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.terminal.ClusterFolder;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Progress;
+import almanac.cli.terminal.Text;
+import almanac.engine.Role;
+import almanac.server.backup.Recovery;
+import almanac.server.backup.Tally;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "recover",
+        description = {
+            "Make a new cluster from a backup.",
+            "Given an empty --dir, it makes and starts a cluster on this machine. For separate machines, give it the"
+                    + " folder of `cluster init`, with only the store nodes running.",
+            "Every table goes on at a version above all that the lost cluster can have given out. That rests on this"
+                    + " machine's clock, so check it first."
+        },
+        footer = {
+            "  almanac recover /mnt/backups --dir recovered",
+            "  almanac recover /mnt/backups/20270105T020000.000Z.backup --dir prod2"
+        })
+public final class RecoverCommand implements Callable<Integer> {
+    @Parameters(
+            paramLabel = "BACKUP",
+            description = "A folder of backups, meaning its newest, or one .backup file in it.")
+    Path backup = Path.of("");
+
+    @Mixin
+    ClusterFolder folder = new ClusterFolder();
+
+    @Mixin
+    LayoutOptions options = new LayoutOptions();
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Recovery recovery = Recovery.of(backup);
+        Path dir = folder.namedOrStandard();
+        LocalCluster cluster = LocalCluster.exists(dir)
+                ? LocalCluster.open(dir)
+                : LocalCluster.createUnformatted(dir, layout(recovery));
+        Recovery.requireNew(cluster.config());
+        Recovery.Result result = cluster.isOnThisMachine() ? loadAndStart(recovery, cluster) : load(recovery, cluster);
+        String time = Instant.ofEpochMilli(result.backupMillis()).toString();
+        String url = cluster.config().nodes().getFirst().url().toString();
+        String next = cluster.isOnThisMachine()
+                ? "The cluster in " + dir + " is ready at " + url
+                : "Now stop the store nodes, copy " + dir
+                        + " to every machine again, and start all nodes. Don't format any.";
+        output.result(
+                Map.of(
+                        "dir", dir.toString(),
+                        "url", url,
+                        "file", result.file().toString(),
+                        "time", time,
+                        "tables", result.tables(),
+                        "version", result.version()),
+                () -> "Recovered %s as of %s. They go on from version %d.%n%s"
+                        .formatted(Text.count(result.tables(), "table"), time, result.version(), next));
+        return Exit.OK.code();
+    }
+
+    /** The lost cluster's settings carry over, but for those that name its bucket or its certificates. */
+    private Layout layout(Recovery recovery) {
+        Map<String, String> settings = new LinkedHashMap<>(recovery.settings());
+        settings.keySet().removeIf(name -> name.startsWith("s3_") || name.startsWith("tls"));
+        settings.putAll(options.settings);
+        return options.layout().withSettings(settings);
+    }
+
+    private Recovery.Result loadAndStart(Recovery recovery, LocalCluster cluster)
+            throws IOException, InterruptedException {
+        Recovery.Result result;
+        try {
+            for (NodeConfig node : cluster.config().with(Role.STORE)) {
+                cluster.launch(node.id());
+            }
+            result = load(recovery, cluster);
+        } finally {
+            // Also after a success, since they must read the recovered admin token.
+            cluster.down();
+        }
+        cluster.up();
+        folder.rememberStarted();
+        return result;
+    }
+
+    private static Recovery.Result load(Recovery recovery, LocalCluster cluster) throws IOException {
+        Tally tally = new Tally();
+        try (Progress _ = BackupCommand.showing("Recovering", tally)) {
+            return recovery.into(cluster.config(), tally);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package almanac.server.backup;
+
+import almanac.engine.Cbor;
+import almanac.format.CorruptFileException;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * One backup: a magic number and a format version, then a {@link Header}, then as many {@link SavedTable}s as that
+ * announces. Each of them is a frame: a length, a CRC32C, and the bytes.
+ */
+final class BackupFile {
+    private static final long MAGIC = 0x416c6d4261636b75L;
+    private static final int FORMAT_VERSION = 1;
+
+    /**
+     * @param highestVersion of any table, or of the recovery that the cluster came from
+     * @param records the tenants, tokens, placements and whatever else of the map outlasts a cluster
+     */
+    record Header(
+            long revision,
+            long wallMillis,
+            long highestVersion,
+            int tables,
+            String adminToken,
+            Map<String, String> settings,
+            Map<String, byte[]> records) {}
+
+    private BackupFile() {}
+
+    static final class Writer implements Closeable {
+        private final DataOutputStream out;
+
+        Writer(Path file, Header header) throws IOException {
+            out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), 1 << 20));
+            out.writeLong(MAGIC);
+            out.writeInt(FORMAT_VERSION);
+            frame(Cbor.encode(header));
+        }
+
+        void add(SavedTable table) {
+            try {
+                frame(table.encode());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void frame(byte[] bytes) throws IOException {
+            out.writeInt(bytes.length);
+            out.writeInt(checksum(bytes));
+            out.write(bytes);
+        }
+
+        @Override
+        public void close() throws IOException {
+            out.close();
+        }
+    }
+
+    static final class Reader implements Closeable {
+        private final Path file;
+        private final DataInputStream in;
+        private final Header header;
+
+        Reader(Path file) throws IOException {
+            this.file = file;
+            this.in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 20));
+            try {
+                this.header = readHeader();
+            } catch (IOException | RuntimeException e) {
+                in.close();
+                throw e;
+            }
+        }
+
+        Header header() {
+            return header;
+        }
+
+        /** Can be read once. */
+        Stream<SavedTable> tables() {
+            return LongStream.range(0, header.tables()).mapToObj(_ -> SavedTable.decode(frame()));
+        }
+
+        private Header readHeader() throws IOException {
+            if (Files.size(file) < Long.BYTES + Integer.BYTES || in.readLong() != MAGIC) {
+                throw new BackupException(file + " is not a backup. Name the folder that `almanac backup` wrote");
+            }
+            int format = in.readInt();
+            if (format != FORMAT_VERSION) {
+                throw new BackupException(file + " has format " + format + "; use the release that wrote it");
+            }
+            try {
+                return Cbor.decode(frame(), 0, Header.class);
+            } catch (CorruptFileException e) {
+                throw new BackupException(file + ": " + e.getMessage());
+            }
+        }
+
+        private byte[] frame() {
+            try {
+                int length = in.readInt();
+                int checksum = in.readInt();
+                byte[] bytes = in.readNBytes(Math.max(0, length));
+                if (bytes.length != length || checksum(bytes) != checksum) {
+                    throw BackupFolder.damaged(file);
+                }
+                return bytes;
+            } catch (EOFException e) {
+                throw BackupFolder.damaged(file);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            in.close();
+        }
+    }
+
+    private static int checksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,169 @@
+package almanac.server.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A folder of backups, which share their large files. A file gets its name only once it is whole and synced, and a
+ * backup's own file comes last.
+ *
+ * <pre>
+ * 20270105T120000.000Z.backup   a {@link BackupFile}
+ * objects/                      data files and large runs
+ * recovered-at-VERSION          an empty note of each recovery from this folder
+ * </pre>
+ */
+record BackupFolder(Path path) {
+    private static final String BACKUP = ".backup";
+    private static final String DRAFT = ".partial";
+    private static final String RECOVERED = "recovered-at-";
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    static BackupException damaged(Path file) {
+        return new BackupException(file + " is missing or damaged. Use another copy of it, or another backup");
+    }
+
+    /** Makes the folder, keeps other backups out of it until closed, and removes what an interrupted one left. */
+    Closeable lock() throws IOException {
+        Files.createDirectories(objects(), OWNER_ONLY);
+        FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new BackupException("another backup is being written to " + path + "; wait for it");
+        }
+        for (Path draft : list(objects(), "", DRAFT)) {
+            Files.delete(draft);
+        }
+        return lock;
+    }
+
+    /** The complete ones, oldest first. */
+    List<Path> backups() throws IOException {
+        return list(path, "", BACKUP);
+    }
+
+    Path backupAt(long wallMillis) {
+        return path.resolve(TIME.format(Instant.ofEpochMilli(wallMillis)) + BACKUP);
+    }
+
+    /** The checksum is part of the name, so that two clusters' objects of one name can't be mixed up. */
+    Path objectOf(FileRef file) {
+        String name = ObjectNames.of((Address.Stored) file.address()).replace('/', '-');
+        return objects().resolve(name + "-" + HexFormat.of().toHexDigits(file.checksum()));
+    }
+
+    /** An empty file that only its owner can read. */
+    Path draft() throws IOException {
+        return Files.createTempFile(objects(), "", DRAFT);
+    }
+
+    void publish(Path draft, Path name) throws IOException {
+        sync(draft);
+        Files.move(draft, name, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Publishes a backup's own file, once the names of its objects are safe. */
+    void complete(Path draft, Path name) throws IOException {
+        sync(objects());
+        publish(draft, name);
+        sync(path);
+    }
+
+    /** Reads the whole file. */
+    static boolean isIntact(Path copy, FileRef file) throws IOException {
+        try (FileChannel channel = FileChannel.open(copy, READ);
+                Arena arena = Arena.ofConfined()) {
+            file.verify(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+            return true;
+        } catch (NoSuchFileException | CorruptFileException e) {
+            return false;
+        }
+    }
+
+    /** Deletes all backups but {@code latest} and the newest others, and the objects that only they needed. */
+    void keep(int count, Path latest) throws IOException {
+        List<Path> others = backups().reversed().stream()
+                .filter(backup -> !backup.equals(latest))
+                .toList();
+        Set<Path> needed = new HashSet<>();
+        for (Path backup :
+                Stream.concat(Stream.of(latest), others.stream()).limit(count).toList()) {
+            try (BackupFile.Reader reader = new BackupFile.Reader(backup)) {
+                reader.tables().forEach(table -> table.objects().forEach(file -> needed.add(objectOf(file))));
+            }
+        }
+        for (Path backup : others.stream().skip(count - 1).toList()) {
+            Files.delete(backup);
+        }
+        sync(path);
+        for (Path object : list(objects(), "", "")) {
+            if (!needed.contains(object)) {
+                Files.delete(object);
+            }
+        }
+    }
+
+    /** The highest version that a recovery from this folder is known to have jumped to, or 0. */
+    long lastRecovery() throws IOException {
+        return list(path, RECOVERED, "").stream()
+                .map(note -> note.getFileName().toString().substring(RECOVERED.length()))
+                .filter(version -> version.matches("[0-9]{1,16}"))
+                .mapToLong(Long::parseLong)
+                .max()
+                .orElse(0);
+    }
+
+    /** A backup on a read-only disk can be recovered too, and then only the clock keeps two recoveries apart. */
+    void noteRecovery(long version) throws IOException {
+        if (Files.isWritable(path)) {
+            Files.createFile(path.resolve(RECOVERED + version));
+            sync(path);
+        }
+    }
+
+    private Path objects() {
+        return path.resolve("objects");
+    }
+
+    private static List<Path> list(Path folder, String start, String end) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().startsWith(start)
+                            && file.getFileName().toString().endsWith(end))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package almanac.server.backup;
+
+import almanac.engine.catalog.Hold;
+import almanac.engine.task.Tasks;
+import almanac.server.node.OperatorMap;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps a {@link Hold} in place until closed. */
+final class CleanerHold implements AutoCloseable {
+    private static final long RENEW_SECONDS = 2;
+
+    private final OperatorMap map;
+    private final String name = UUID.randomUUID().toString();
+    private final Hold hold = new Hold(System.currentTimeMillis());
+    private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("hold").daemon().factory());
+
+    CleanerHold(OperatorMap map) {
+        this.map = map;
+        renew();
+        var _ = renewals.scheduleWithFixedDelay(
+                () -> Tasks.attempt("renew the hold", this::renew), RENEW_SECONDS, RENEW_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void renew() {
+        map.set(Hold.FAMILY, name, hold);
+    }
+
+    /** A hold that can't be lifted lapses. */
+    @Override
+    public void close() {
+        renewals.close();
+        Tasks.attempt("lift the hold", () -> map.set(Hold.FAMILY, name, null));
+    }
+}

@@ -1,0 +1,56 @@
+package almanac.server.backup;
+
+import almanac.format.Address;
+import almanac.format.Base;
+import almanac.format.Commit;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+import almanac.format.Snapshot;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A table as a backup holds it: a snapshot without history. The files that lay in packs are inline, and those that were
+ * objects of their own are in the {@link BackupFolder}.
+ */
+record SavedTable(String name, Snapshot snapshot) {
+    /** Leaves out the links to earlier versions and the last commit's change, whose files a backup doesn't copy. */
+    static Snapshot withoutHistory(Snapshot snapshot) {
+        Commit last = snapshot.commit();
+        return new Snapshot(
+                snapshot.version(),
+                snapshot.seed(),
+                snapshot.base(),
+                snapshot.edits(),
+                snapshot.outcomes(),
+                snapshot.purgedThrough(),
+                new Commit(last.kind(), last.revision(), last.wallMillis(), List.of(), 0, 0, Commit.NO_CHANGE),
+                List.of());
+    }
+
+    static SavedTable decode(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new SavedTable(in.text(), Snapshot.decode(in.bytes()));
+    }
+
+    static byte[] bytesOf(FileRef inline) {
+        return ((Address.Inline) inline.address()).bytes();
+    }
+
+    byte[] encode() {
+        return new Encoder().text(name).bytes(bytesOf(snapshot.encode())).toBytes();
+    }
+
+    Base base() {
+        return Base.decode(bytesOf(snapshot.base()));
+    }
+
+    /** The files that are objects of their own. */
+    List<FileRef> objects() {
+        return Stream.concat(snapshot.files().stream(), base().files().files().stream())
+                .filter(file -> file.address() instanceof Address.Stored)
+                .distinct()
+                .toList();
+    }
+}

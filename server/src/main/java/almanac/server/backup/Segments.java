@@ -1,0 +1,55 @@
+package almanac.server.backup;
+
+import almanac.engine.Settings;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+import almanac.server.node.Patiently;
+
+/** Puts a recovery's small files into segments, as if claims had written and folded them. */
+final class Segments {
+    private final ObjectStore store;
+    private final Tally tally;
+    private final Encoder open = new Encoder(1 << 20);
+    private long claim;
+
+    Segments(ObjectStore store, long firstClaim, Tally tally) {
+        this.store = store;
+        this.claim = firstClaim;
+        this.tally = tally;
+    }
+
+    int position() {
+        return open.size();
+    }
+
+    /** A file that isn't inline keeps its address. */
+    FileRef place(FileRef file) {
+        if (!(file.address() instanceof Address.Inline(byte[] bytes))) {
+            return file;
+        }
+        Address address = new Address.Packed(claim, 0, open.size());
+        open.raw(bytes, 0, bytes.length);
+        return file.at(address);
+    }
+
+    /** Called between tables, so that a copy gets a table's files with one read. */
+    void saveIfFull() {
+        if (open.size() >= Settings.Sizes.DEFAULT.segmentBytes()) {
+            save();
+        }
+    }
+
+    /** Returns a number above those of all the claims so far. */
+    long save() {
+        if (open.size() > 0) {
+            byte[] bytes = open.toBytes();
+            Patiently.await(() -> store.put(ObjectNames.segment(claim), bytes, ObjectStore.Lane.BULK));
+            tally.addBytes(bytes.length);
+            open.clear();
+        }
+        return ++claim;
+    }
+}

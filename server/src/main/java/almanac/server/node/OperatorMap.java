@@ -1,0 +1,70 @@
+package almanac.server.node;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.catalog.Family;
+import almanac.engine.port.PointerStore;
+import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.pointer.RemotePointerStore;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The pointer service's map, for an operator's command that holds the cluster's secret. Calls block. */
+public final class OperatorMap implements AutoCloseable {
+    private final RemotePointerStore store;
+
+    /** The whole map at one revision. */
+    public record Records(long revision, SortedMap<String, byte[]> values) {
+        /** The records of a family, by name. */
+        public <T> SortedMap<String, T> of(Family<T> family) {
+            SortedMap<String, T> records = new TreeMap<>();
+            values.forEach((key, value) -> {
+                if (key.startsWith(family.prefix())) {
+                    records.put(
+                            key.substring(family.prefix().length()),
+                            family.decoder().apply(value));
+                }
+            });
+            return records;
+        }
+    }
+
+    public OperatorMap(ClusterConfig cluster, PeerNetwork network) {
+        this.store = new RemotePointerStore(cluster, network);
+    }
+
+    /** Holds all that was committed before this call. */
+    public Records read() {
+        long wanted = Patiently.await(store::barrier);
+        SortedMap<String, byte[]> values = new TreeMap<>();
+        long revision = 0;
+        while (revision < wanted) {
+            long known = revision;
+            PointerStore.Changes step = Patiently.await(() -> store.changesAfter(known));
+            if (step.complete()) {
+                values.clear();
+            }
+            step.changes().forEach(change -> values.compute(change.key(), (_, _) -> change.value()));
+            revision = step.revision();
+        }
+        return new Records(revision, values);
+    }
+
+    /** Writes a record whatever it was, or with null deletes it. */
+    public <T> void set(Family<T> family, String name, @Nullable T value) {
+        byte[] bytes = value == null ? null : family.encoder().apply(value);
+        var swap = new PointerStore.Swap(List.of(), List.of(new PointerStore.Update(family.key(name), bytes)));
+        Patiently.await(() -> store.swap(List.of(swap)).thenAccept(results -> {
+            if (!(results.getFirst() instanceof PointerStore.SwapResult.Applied)) {
+                throw ErrorCode.UNAVAILABLE.because("The pointer service doesn't answer. Is the cluster running?");
+            }
+        }));
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}
