@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.Installation.Result;
 import almanac.cli.terminal.Exit;
 import java.nio.file.Files;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tools.jackson.databind.JsonNode;
 
+@Order(SharedCluster.LAST)
 @ExtendWith(SharedCluster.Resolver.class)
 class CommandsTest {
     private final SharedCluster cluster;

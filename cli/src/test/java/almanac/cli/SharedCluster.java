@@ -12,6 +12,9 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 
 /** One default cluster with the tenant acme, for all test classes that take it as a parameter. It stays in target/. */
 record SharedCluster(Installation almanac, LocalCluster nodes) implements AutoCloseable {
+    /** It runs until the last test ends, so its classes come last: two cores are too few for two clusters. */
+    static final int LAST = Integer.MAX_VALUE;
+
     static final class Resolver implements ParameterResolver {
         @Override
         public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
