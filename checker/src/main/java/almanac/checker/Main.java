@@ -55,6 +55,9 @@ public final class Main {
                             defaultValue = "SEPARATE",
                             description = "13 processes (SEPARATE), or 3 with every role (COMBINED).")
                     Layout layout,
+            @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A further setting of the cluster.")
+                    @Nullable
+                    List<String> settings,
             @Option(
                             names = "--seed",
                             defaultValue = "1",
@@ -77,10 +80,14 @@ public final class Main {
                     @Nullable
                     List<Nemesis.Kind> kinds)
             throws IOException, InterruptedException {
+        List<String> options = new ArrayList<>(List.of("--port=" + port));
+        if (settings != null) {
+            settings.forEach(setting -> options.add("--set=" + setting));
+        }
         Path file = runLocally(
                 folder,
-                port,
                 layout,
+                options,
                 seed,
                 kinds == null ? Nemesis.Kind.ROUND : kinds,
                 faults,
@@ -90,11 +97,18 @@ public final class Main {
 
     /** Returns the record. Retention is short, so that cleaning runs, but outcomes outlast any fault. */
     static Path runLocally(
-            Path folder, int port, Layout layout, long seed, List<Nemesis.Kind> kinds, int faults, Duration limit)
+            Path folder,
+            Layout layout,
+            List<String> given,
+            long seed,
+            List<Nemesis.Kind> kinds,
+            int faults,
+            Duration limit)
             throws IOException, InterruptedException {
         Path almanac = Path.of(System.getProperty("almanac.home"), "bin", "almanac");
         Path file = folder.resolve("record.jsonl");
-        List<String> options = List.of("--port=" + port, "--set=history_seconds=90", "--set=idempotency_seconds=240");
+        List<String> options = new ArrayList<>(List.of("--set=history_seconds=90", "--set=idempotency_seconds=240"));
+        options.addAll(given);
         try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options);
                 Recorder recorder = new Recorder(file);
                 Workload workload = new Workload(local.cluster(), recorder, seed)) {

@@ -27,7 +27,13 @@ class FaultRunTest {
             throws Exception {
         List<Kind> kinds = List.of(Kind.KILL, Kind.PAUSE, Kind.ROLL_BACK, Kind.KILL_ALL);
         Path record = Main.runLocally(
-                folder.resolve("cluster"), freePorts(), Layout.COMBINED, 1, kinds, kinds.size(), Duration.ofHours(1));
+                folder.resolve("cluster"),
+                Layout.COMBINED,
+                List.of("--port=" + freePorts()),
+                1,
+                kinds,
+                kinds.size(),
+                Duration.ofHours(1));
 
         Report report = Verifier.verify(Recorder.read(record));
 

@@ -124,7 +124,11 @@ public final class Nemesis {
     }
 
     private List<Node> oneOf(String... roles) {
-        List<Node> nodes = local.cluster().withRole(roles[random.nextInt(roles.length)]);
+        List<List<Node>> groups = Stream.of(roles)
+                .map(local.cluster()::withRole)
+                .filter(group -> !group.isEmpty())
+                .toList();
+        List<Node> nodes = groups.get(random.nextInt(groups.size()));
         return List.of(nodes.get(random.nextInt(nodes.size())));
     }
 
@@ -155,7 +159,7 @@ public final class Nemesis {
         }
     }
 
-    /** Damages a byte in about half of a node's data files. */
+    /** Damages two thirds of a node's data files: some in one bit, and some in enough places that a read would show it. */
     private static void flipBytes(Path folder, Random random) throws IOException {
         List<Path> files;
         try (Stream<Path> all = Files.walk(folder)) {
@@ -164,7 +168,8 @@ public final class Nemesis {
         }
         for (Path path : files) {
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                if (file.length() > 0 && random.nextBoolean()) {
+                long flips = List.of(0L, Math.min(1, file.length()), file.length() / 512).get(random.nextInt(3));
+                for (long flip = 0; flip < flips; flip++) {
                     long position = random.nextLong(file.length());
                     file.seek(position);
                     int flipped = file.read() ^ 1 << random.nextInt(8);

@@ -37,6 +37,9 @@ public sealed interface Request {
 
     record Info() implements Request {}
 
+    /** A lookup with a token that was revoked before the load began. */
+    record Revoked() implements Request {}
+
     record Edit(String op, String key, @Nullable Map<String, String> row) {}
 
     /** A row as it was read, with its ETag. */

@@ -22,6 +22,7 @@ public enum Promise {
     HONEST_LABELS("An answer that isn't labelled stale is at most 5 s old"),
     CATCH_UP("Every serving node comes to answer from the latest version"),
     LOOKUPS_GO_ON("Lookups go on with the whole pointer service or store down"),
+    REVOKED("A revoked token stays revoked"),
     RECOVERY("After a fault all nodes run, and become ready and safe to stop");
 
     final String text;

@@ -35,14 +35,19 @@ final class Reads {
         return call.status() == 200 || call.code().equals("row_not_found");
     }
 
-    void check(String table, List<Call> reads) {
-        for (Call read : reads) {
-            if (answered(read) && read.reply().has("copy")) {
-                copy(read).add(read.endMicros(), read.version());
+    void check(String table, List<Call> calls) {
+        for (Call call : calls) {
+            if (answered(call) && call.reply().has("copy")) {
+                copy(call).add(call.endMicros(), call.version());
             }
         }
+        List<Call> reads = calls.stream().filter(call -> call.key().isEmpty()).toList();
         for (Call read : reads) {
-            if (!answered(read)) {
+            if (read.request() instanceof Request.Revoked) {
+                if (read.settled() && history.known.at(read.startMicros() - FRESH_MICROS) > 0) {
+                    report.check(Promise.REVOKED, read.status() == 401, read::toString);
+                }
+            } else if (!answered(read)) {
                 checkFailure(read);
             } else if (read.request() instanceof Lookup lookup) {
                 checkLookup(read, lookup);

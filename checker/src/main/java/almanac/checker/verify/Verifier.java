@@ -44,7 +44,7 @@ public final class Verifier {
         History history = new History(table, writes, reads, report);
         Refusals refusals = new Refusals(history, historySeconds);
         writes.stream().filter(Write::refused).forEach(write -> refusals.check(write, report));
-        new Reads(history, refusals, report).check(table, reads);
+        new Reads(history, refusals, report).check(table, calls);
     }
 
     private static <T> List<T> only(Class<T> type, List<? extends Entry> record) {

@@ -53,6 +53,7 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
         Call first =
                 calls.stream().min(Comparator.comparingLong(Call::startMicros)).orElseThrow();
         String name = first.table() + "/" + first.key();
+        long goAheadMicros = first.reply().path("go_ahead_micros").asLong(Long.MAX_VALUE);
         Call opened = null;
         Write write = null;
         for (Call call : calls.stream().filter(Call::settled).toList()) {
@@ -71,7 +72,7 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
                             Promise.ONE_OUTCOME, earlier.reply().equals(call.reply()), () -> earlier + " then " + call);
                 }
             } else if (!outcome(call).isMissingNode()) {
-                long openedMicros = (opened == null ? call : opened).endMicros();
+                long openedMicros = Math.min(goAheadMicros, (opened == null ? call : opened).endMicros());
                 Write told = new Write(
                         name, first.request(), first.startMicros(), call.endMicros(), openedMicros, outcome(call));
                 Write earlier = write;

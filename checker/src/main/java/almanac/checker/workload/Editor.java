@@ -45,6 +45,7 @@ final class Editor {
             case 1 -> writes.write(random, bulk(random));
             case 2 -> writes.write(random, new Edits(List.of(edit(random, "put", key)), null, true));
             case 3, 4 -> readAndEdit(random, key);
+            case 5 -> writes.putThroughLibrary(random, key, Map.of("a", "e" + session.unique()));
             default -> writes.write(random, Edits.of(anyEdit(random, key)));
         }
     }

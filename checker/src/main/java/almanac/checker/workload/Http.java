@@ -1,6 +1,7 @@
 package almanac.checker.workload;
 
 import almanac.checker.record.Json;
+import almanac.client.AlmanacClientException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,12 +24,16 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Http implements AutoCloseable {
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private final String token;
+    final String token;
 
     /** A reply, with status 0 if no whole one came. */
     public record Reply(int status, JsonNode json) {
         static Reply none(Throwable cause) {
             return of(0, Map.of("failure", cause.toString()));
+        }
+
+        static Reply thrown(int status, AlmanacClientException failure) {
+            return of(status, Map.of("error", Map.of("code", failure.code(), "message", failure.toString())));
         }
 
         static Reply of(int status, Object json) {
@@ -64,7 +69,13 @@ public final class Http implements AutoCloseable {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.url() + message.path()))
                 .method(message.method(), message.body())
                 .header("Authorization", "Bearer " + token);
-        message.headers().forEach(request::header);
+        message.headers().forEach((name, value) -> {
+            if (name.equals("Expect")) {
+                request.expectContinue(true);
+            } else {
+                request.setHeader(name, value);
+            }
+        });
         CompletableFuture<HttpResponse<String>> pending =
                 client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {

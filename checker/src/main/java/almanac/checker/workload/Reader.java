@@ -29,6 +29,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads a table in every way that the API offers. */
 final class Reader {
+    static final String CLIENT = "client";
+
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(20);
 
@@ -67,7 +69,7 @@ final class Reader {
             case KEYS ->
                 session.http.send(node, Message.of("POST", session.path() + "/lookup", body(lookup)), LOOKUP_TIMEOUT);
             case TABLES -> amongTables(node, lookup);
-            case RESP -> Resp.lookup(node, session.cluster.adminToken(), name().toString(), lookup);
+            case RESP -> Resp.lookup(node, session.http.token, name().toString(), lookup);
             case CLIENT -> throughClient(lookup);
         });
     }
@@ -101,9 +103,9 @@ final class Reader {
                     .mapToObj(index -> rows.row(index).orElse(null))
                     .toList();
             return Reply.of(
-                    200, Map.of("version", rows.version(), "stale", rows.stale(), "copy", "client", "rows", found));
+                    200, Map.of("version", rows.version(), "stale", rows.stale(), "copy", CLIENT, "rows", found));
         } catch (AlmanacClientException e) {
-            return Reply.of(Resp.status(e.code()), Map.of("error", Map.of("code", e.code(), "message", e.toString())));
+            return Reply.thrown(Resp.status(e.code()), e);
         }
     }
 
@@ -161,6 +163,12 @@ final class Reader {
             }
             cursor = "&cursor=" + Session.encode(page.json().path("next_cursor").asString());
         }
+    }
+
+    void trespass(RandomGenerator random, String revokedToken) {
+        Message message =
+                Message.of("GET", session.rowPath(DataFile.key(0))).with("Authorization", "Bearer " + revokedToken);
+        session.call(session.anyNode(random), "", Step.READ, new Request.Revoked(), message, LOOKUP_TIMEOUT);
     }
 
     Call info(RandomGenerator random, Step step) {

@@ -8,6 +8,7 @@ import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
 import almanac.checker.workload.Http.Message;
+import almanac.checker.workload.Http.Reply;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,12 +18,16 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
 /** Makes the writes that change a whole table: uploads, restores, undos and drops. */
 final class Uploader {
     private static final Set<String> ENDED = Set.of("committed", "refused", "aborted");
+
+    /** Under the 5 s after which Java's HTTP client sends a body without the go-ahead. */
+    private static final Duration CUT_TIMEOUT = Duration.ofSeconds(3);
 
     private final Session session;
     private final Writes writes;
@@ -102,10 +107,18 @@ final class Uploader {
             }
         };
         InputStream start = new ByteArrayInputStream(csv, 0, length);
-        BodyPublisher body = BodyPublishers.ofInputStream(() -> new SequenceInputStream(start, failing));
-        Map<String, String> headers = method.equals("POST") ? Map.of("Idempotency-Key", key) : Map.of();
+        // The go-ahead says that the base is recorded, so from then on a retry must keep it.
+        AtomicLong goAheadMicros = new AtomicLong(Long.MAX_VALUE);
+        BodyPublisher body = BodyPublishers.ofInputStream(() -> {
+            goAheadMicros.set(session.recorder.nowMicros());
+            return new SequenceInputStream(start, failing);
+        });
+        Map<String, String> headers = method.equals("POST") ? Map.of("Idempotency-Key", key, "Expect", "100-continue") : Map.of();
         Message message = new Message(method, session.path() + path, body, headers);
-        session.call(session.anyNode(random), key, Step.CUT, upload, message, Duration.ofSeconds(5));
+        session.call(session.anyNode(random), key, Step.CUT, upload, node -> {
+            Reply reply = session.http.send(node, message, CUT_TIMEOUT);
+            return reply.status() == 0 ? Reply.of(0, Map.of("go_ahead_micros", goAheadMicros.get())) : reply;
+        });
     }
 
     private void inParts(RandomGenerator random, Upload upload) {

@@ -12,6 +12,8 @@ import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http.Message;
 import almanac.client.Almanac;
 import almanac.client.Lookups;
+import almanac.client.Token;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +38,8 @@ public final class Workload implements AutoCloseable {
     private final Cluster cluster;
     private final Recorder recorder;
     private final Http http;
+    private final String revokedToken;
+    private final Almanac library;
     private final Lookups client;
     private final SplittableRandom seeds;
     private final String tenant;
@@ -52,12 +56,16 @@ public final class Workload implements AutoCloseable {
         this.cluster = cluster;
         this.recorder = recorder;
         seeds = new SplittableRandom(seed);
-        http = new Http(cluster.adminToken());
         tenant = "check-" + recorder.nowMicros();
-        Almanac almanac =
-                Almanac.connect(cluster.nodes().stream().map(Node::url).toList(), cluster.adminToken());
-        almanac.createTenant(tenant);
-        client = almanac.openLookups();
+        List<URI> urls = cluster.nodes().stream().map(Node::url).toList();
+        Almanac admin = Almanac.connect(urls, cluster.adminToken());
+        admin.createTenant(tenant);
+        Token revoked = admin.createToken(tenant, Token.Access.WRITE);
+        admin.revokeToken(tenant, revoked.id());
+        revokedToken = revoked.secret();
+        http = new Http(admin.createToken(tenant, Token.Access.WRITE).secret());
+        library = Almanac.connect(urls, http.token);
+        client = library.openLookups();
         recorder.add(new Entry.Run(tenant, seed, cluster.historySeconds()));
     }
 
@@ -65,7 +73,7 @@ public final class Workload implements AutoCloseable {
     public void start() throws InterruptedException {
         for (Profile profile : Profile.ALL) {
             Session session = new Session(cluster, http, recorder, tenant, profile);
-            Writes writes = new Writes(session);
+            Writes writes = new Writes(session, library.table(tenant, profile.table()));
             Uploader uploader = new Uploader(session, writes, commits::release);
             tables.add(new Clients(session, writes, new Reader(session, client), uploader));
         }
@@ -80,6 +88,7 @@ public final class Workload implements AutoCloseable {
             every(profile.stages() ? 10_000 : 4000, 1, reader::scan);
             every(500, 1, reader::follow);
             every(500, 2, random -> reader.info(random, Step.READ));
+            every(2000, 1, random -> reader.trespass(random, revokedToken));
             if (profile.moves()) {
                 every(8000, 1, random -> setCopies(table.session(), random));
             }
@@ -126,7 +135,8 @@ public final class Workload implements AutoCloseable {
 
     private void setCopies(Session session, RandomGenerator random) {
         int copies = 1 + random.nextInt(cluster.withRole("serve").size());
-        Message message = Message.of("PATCH", session.path(), Map.of("copies", copies));
+        Message message = Message.of("PATCH", session.path(), Map.of("copies", copies))
+                .with("Authorization", "Bearer " + cluster.adminToken());
         session.call(
                 session.anyNode(random), "", Step.READ, new Request.Copies(copies), message, Duration.ofSeconds(3));
     }

@@ -10,6 +10,11 @@ import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
 import almanac.checker.workload.Http.Message;
+import almanac.checker.workload.Http.Reply;
+import almanac.client.AlmanacClientException;
+import almanac.client.RefusedException;
+import almanac.client.Table;
+import almanac.client.WriteOptions;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Arrays;
@@ -25,12 +30,14 @@ final class Writes {
     private static final int REMEMBERED_OTHERS = 16;
 
     private final Session session;
+    private final Table library;
     private final AtomicReferenceArray<Sent> edits = new AtomicReferenceArray<>(REMEMBERED_EDITS);
     private final AtomicReferenceArray<Sent> others = new AtomicReferenceArray<>(REMEMBERED_OTHERS);
 
     private record Sent(String key, Request request, long startMicros) {}
 
-    Writes(Session session) {
+    Writes(Session session, Table library) {
+        this.library = library;
         this.session = session;
     }
 
@@ -51,6 +58,24 @@ final class Writes {
             remembered.set(random.nextInt(remembered.length()), new Sent(key, request, start));
         }
         return call;
+    }
+
+    /** Leaves the retries to the client library, whose later lookups must then see the edit. */
+    void putThroughLibrary(RandomGenerator random, String rowKey, Map<String, String> row) {
+        String key = newKey();
+        Edits request = Edits.of(new Edit("put", rowKey, row));
+        Session.until(
+                Call::settled,
+                _ -> session.call(session.anyNode(random), key, Step.WRITE, request, _ -> {
+                    try {
+                        long version = library.put(rowKey, row, WriteOptions.DEFAULT.idempotencyKey(key))
+                                .version();
+                        return Reply.of(200, Map.of("version", version, "copy", Reader.CLIENT));
+                    } catch (AlmanacClientException e) {
+                        return Reply.thrown(
+                                e instanceof RefusedException ? e.problem().status() : 0, e);
+                    }
+                }));
     }
 
     /** The first attempts are impatient, so that retries race with attempts that are still under way. */
