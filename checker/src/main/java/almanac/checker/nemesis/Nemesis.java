@@ -168,7 +168,8 @@ public final class Nemesis {
         }
         for (Path path : files) {
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                long flips = List.of(0L, Math.min(1, file.length()), file.length() / 512).get(random.nextInt(3));
+                long flips = List.of(0L, Math.min(1, file.length()), file.length() / 512)
+                        .get(random.nextInt(3));
                 for (long flip = 0; flip < flips; flip++) {
                     long position = random.nextLong(file.length());
                     file.seek(position);
@@ -181,15 +182,18 @@ public final class Nemesis {
     }
 
     private boolean awaitRecovery() throws InterruptedException {
-        long deadlineMicros = recorder.nowMicros() + RECOVERY_LIMIT.toSeconds() * 1_000_000;
+        long start = recorder.nowMicros();
+        String awaited = "";
         while (true) {
             Optional<Node> dead = local.cluster().nodes().stream()
                     .filter(node -> !local.isRunning(node))
                     .findFirst();
             Optional<String> weakness =
                     dead.map(node -> node.id() + " has exited by itself").or(local::weakness);
-            if (weakness.isEmpty() || dead.isPresent() || recorder.nowMicros() > deadlineMicros) {
-                return recorder.add(new Recovery(weakness.isEmpty(), weakness.orElse(""), recorder.nowMicros()))
+            awaited = weakness.orElse(awaited);
+            long now = recorder.nowMicros();
+            if (weakness.isEmpty() || dead.isPresent() || now - start > RECOVERY_LIMIT.toSeconds() * 1_000_000) {
+                return recorder.add(new Recovery(weakness.isEmpty(), awaited, start, now))
                         .whole();
             }
             Thread.sleep(200);

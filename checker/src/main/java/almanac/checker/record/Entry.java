@@ -47,7 +47,7 @@ public sealed interface Entry {
     }
 
     /** Whether all nodes were running, ready and safe to stop again after a fault. */
-    record Recovery(boolean whole, String detail, long atMicros) implements Entry {}
+    record Recovery(boolean whole, String lastAwaited, long startMicros, long endMicros) implements Entry {}
 
     enum Step {
         /** A request whose reply gives a write's outcome. */

@@ -113,7 +113,8 @@ final class Uploader {
             goAheadMicros.set(session.recorder.nowMicros());
             return new SequenceInputStream(start, failing);
         });
-        Map<String, String> headers = method.equals("POST") ? Map.of("Idempotency-Key", key, "Expect", "100-continue") : Map.of();
+        Map<String, String> headers =
+                method.equals("POST") ? Map.of("Idempotency-Key", key, "Expect", "100-continue") : Map.of();
         Message message = new Message(method, session.path() + path, body, headers);
         session.call(session.anyNode(random), key, Step.CUT, upload, node -> {
             Reply reply = session.http.send(node, message, CUT_TIMEOUT);
