@@ -65,9 +65,7 @@ public final class Uploads {
                     throw e;
                 }
             });
-            if (end.upload() != draft.id()
-                    && end.digest() != null
-                    && !end.digest().equals(intake.digest())) {
+            if (end.upload() != draft.id() && end.digest() != null && isOfAnotherFile(end, intake.digest())) {
                 throw Request.keyReused();
             }
             return end.orThrow();
@@ -89,6 +87,11 @@ public final class Uploads {
         UploadResult result = requireNonNull(status.end()).orThrow();
         long before = result.created() ? 0 : result.version() - 1;
         return restore(table, caller, new Restore(before, upload, UploadOptions.ofRestore(result.version(), false)));
+    }
+
+    /** A file that broke off as CSV has no digest, and may well be the one that was refused without being parsed. */
+    private static boolean isOfAnotherFile(Outcome.Ended end, String digest) {
+        return digest.isEmpty() ? end.result() != null : !digest.equals(end.digest());
     }
 
     private UploadResult restore(TableName table, Caller caller, Restore restore) {

@@ -205,6 +205,26 @@ class UploadsMeetWritesTest {
         });
     }
 
+    @Test
+    void brokenFileThatIsSentTwiceIsNotTakenForAnotherRequest() {
+        play(scene -> {
+            Ask ask = scene.upload(TABLE, "on_conflict=refuse", "id,a,b");
+            Csv broken = new Csv(List.of("id", "a", "b"), List.of(), true);
+            CompletableFuture<byte[]> end = new CompletableFuture<>();
+            Deque<CompletableFuture<byte[]>> pieces = new ArrayDeque<>(
+                    List.of(CompletableFuture.completedFuture(broken.text().getBytes(UTF_8)), end));
+            CompletableFuture<UploadResult> first =
+                    scene.front.serve(engine -> Scene.replace(engine, ask, pieces::remove));
+            scene.cluster.within(1000, "the rows are being read", pieces::isEmpty);
+            scene.delete("x");
+            assertRefused(
+                    ErrorCode.CONFLICT,
+                    () -> scene.call(engine -> Scene.replace(engine, ask, broken.body(scene.outside, 0, false))));
+            end.complete(new byte[0]);
+            assertRefused(ErrorCode.CONFLICT, () -> scene.outside.await(first));
+        });
+    }
+
     private static void play(Consumer<Scene> story) {
         Consumer<Scene> firstFile = scene -> scene.replace("", "id,a,b", "x,1,1", "y,1,1");
         Scene.small(firstFile.andThen(story));
