@@ -1,0 +1,25 @@
+# Bugs that the simulation and its tests found
+
+Each has a directed test on the simulation's fakes, in `engine/src/test/java/almanac/engine/simulation`. A seed names
+where the bug first showed; any change to the engine shifts what a seed does, so the directed test is what guards it.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| **A retry committed twice.** Outcomes age from the committer's mirror. One that had not heard the feed for longer than the idempotency window could still swap a quiet table, and its outcome was expired at birth | Reasoned while writing the model's rule for when a window starts, then reproduced: versions 2 and 5 for one key. The seeds allow for a lagging mirror, so they could not see it | A committer takes writes only while it has heard the feed in the last 3 s | `committerThatHasNotHeardTheFeedForADayStampsNoOutcomeAsExpired` |
+| **Runs had no bound.** While merges failed, all that wasn't an edit went past the limit of 48, and so did a whole batch behind one edit that had waited 5 s, or on a committer that had not loaded the table | 65 runs of outcomes, in 5 of the first 2,400 seeds (203 was the first) | Only upkeep and the ends of open uploads overtake. A write that has waited too long fails alone. The table is loaded before the check | `writersWaitWhileMergesAreBehindAndThenGoOn` |
+| **Merges stuck to a builder that couldn't do them**, such as one that answers pings but is cut off from the store. With a real bound on runs, that stops the table's writes | Merges failing on one builder for seconds on end, in the trace of seed 203 | A failed merge sends the next to another builder | `mergesMoveOnFromABuilderThatCannotReachTheStore` |
+| **A builder took its own resent swap for a lost race**, and began again half a second later with a new epoch. The cleaner skipped its round for the same reason | An accepted upload never ended when every swap was resent. Occasional resends only delay it, so no seed failed | Both read the record after a conflict | `swapThatConflictsWithItselfIsASuccess` |
+| **422 for the same request.** One try of a broken file was refused unparsed, with its digest; its twin failed in parsing, had no digest, and so looked like another file | Seed 15475, once in about 17,000 | A file without a digest differs only from one that was accepted | `brokenFileThatIsSentTwiceIsNotTakenForAnotherRequest` |
+| **A dry run counted equal rows as changed** if the table was made while the file arrived, with its columns in another order | Seed 1199 | Cells are compared by name | `dryRunSeesNoChangeInColumnsThatOnlyStandInAnotherOrder` |
+| **A late call was logged as a bug** and answered with 500, when the cleaner had taken the file that it asked a copy to stage | Seed 7 | It is answered as unavailable | `callToStageAFileThatIsGoneIsNoInternalError` |
+
+## Known and left
+
+These come from reading the code. None loses a row.
+
+- An upload that began before its table existed brings its own order and spelling of the columns, even if the table was
+  made meanwhile.
+- A refused write to a name that was never a table leaves a pointer, and a refused upload a placement too. Nothing
+  removes them, nor the pointer of a dropped table.
+- After a restore with rebased patches, the restored version's own edits of those rows keep their values, but no longer
+  count as written by an edit. They don't block a later removal of their column.
