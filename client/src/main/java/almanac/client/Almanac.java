@@ -87,7 +87,7 @@ public final class Almanac {
     }
 
     public Lookups openLookups(LookupOptions options) {
-        return new Lookups(this, token, seen, options);
+        return new Lookups(this, token, transport.options().tls(), seen, options);
     }
 
     /** Looks up keys in many tables with one HTTP request. Each query succeeds or fails alone. */

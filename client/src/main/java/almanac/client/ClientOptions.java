@@ -1,14 +1,18 @@
 package almanac.client;
 
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How long HTTP calls try. Start from {@link #DEFAULT}.
+ * How long HTTP calls try, and whom the client trusts. Start from {@link #DEFAULT}.
  *
  * @param deadline how long a call keeps retrying. It never cuts off an upload or an export that a live node is working on
  * @param patience how long a node may be silent before a short call is also sent to another
+ * @param tls checks the certificates of https nodes, for lookups too; null for the JVM's default
  */
-public record ClientOptions(Duration deadline, Duration patience) {
+public record ClientOptions(
+        Duration deadline, Duration patience, @Nullable SSLContext tls) {
     public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofSeconds(30), Duration.ofMillis(500));
 
     public ClientOptions {
@@ -17,11 +21,20 @@ public record ClientOptions(Duration deadline, Duration patience) {
         }
     }
 
+    public ClientOptions(Duration deadline, Duration patience) {
+        this(deadline, patience, null);
+    }
+
+    /** See {@link Authorities#in}. Host names are always verified. */
+    public ClientOptions withTls(SSLContext value) {
+        return new ClientOptions(deadline, patience, value);
+    }
+
     public ClientOptions withDeadline(Duration value) {
-        return new ClientOptions(value, patience);
+        return new ClientOptions(value, patience, tls);
     }
 
     public ClientOptions withPatience(Duration value) {
-        return new ClientOptions(deadline, value);
+        return new ClientOptions(deadline, value, tls);
     }
 }

@@ -40,6 +40,7 @@ final class Exchange {
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long nextAttemptNanos = System.nanoTime();
     private int copiesBehind;
+    private int certificatesRejected;
     private boolean mayHaveLanded;
     private Problem last = Problem.noReply("No node answered in time. Check that the cluster is up.");
 
@@ -122,6 +123,10 @@ final class Exchange {
             response = attempt.reply().join().body();
         } catch (CompletionException failure) {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+            if (Authorities.rejected(cause)) {
+                passOverUntrusted(attempt.node(), cause);
+                return null;
+            }
             boolean unsent = cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
             mayHaveLanded |= !unsent;
             attempt.node().suspect();
@@ -147,6 +152,19 @@ final class Exchange {
             throw giveUp();
         }
         return null;
+    }
+
+    /** Time won't mend a certificate, so the call ends once each node has had its chance. */
+    private void passOverUntrusted(HttpNode node, Throwable cause) {
+        node.suspect();
+        retryAfter(
+                Problem.noReply(
+                        "The certificate of " + node.url() + " is not trusted (" + cause.getMessage()
+                                + "). Trust the cluster's CA, with --ca-file or ClientOptions.withTls, and use a host name that the certificate holds."),
+                0);
+        if (++certificatesRejected >= transport.nodeCount()) {
+            throw giveUp();
+        }
     }
 
     /** A token is checked before the idempotency key, so its refusal says nothing about an earlier attempt. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class Lane {
 
     private final EventLoop loop;
     private final String token;
+    private final @Nullable SSLContext tls;
     private final LookupOptions options;
     private final Routes routes;
     private final SeenVersions seen;
@@ -38,12 +40,14 @@ final class Lane {
     Lane(
             EventLoop loop,
             String token,
+            @Nullable SSLContext tls,
             LookupOptions options,
             Routes routes,
             SeenVersions seen,
             AtomicInteger pendingKeys) {
         this.loop = loop;
         this.token = token;
+        this.tls = tls;
         this.options = options;
         this.routes = routes;
         this.seen = seen;
@@ -93,7 +97,7 @@ final class Lane {
             Routes.Target target = route.target(rank);
             Link link = links.get(target);
             if (link == null || link.isDueForReconnect()) {
-                links.put(target, new Link(this, target, loop, token));
+                links.put(target, new Link(this, target, loop, token, tls));
             } else if (link.isReady() && !lookup.sentOn.contains(link)) {
                 return link;
             } else if (lookup.lastProblem == null) {

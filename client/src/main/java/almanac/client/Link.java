@@ -51,7 +51,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     private long closedAtNanos;
     private @Nullable Problem failure;
 
-    Link(Lane lane, Routes.Target target, EventLoop loop, String token) {
+    Link(Lane lane, Routes.Target target, EventLoop loop, String token, @Nullable SSLContext tls) {
         this.lane = lane;
         this.target = target;
         ChannelFuture connected = new Bootstrap()
@@ -63,7 +63,9 @@ final class Link extends ChannelInboundHandlerAdapter {
                     @Override
                     protected void initChannel(Channel fresh) throws NoSuchAlgorithmException {
                         if (target.tls()) {
-                            fresh.pipeline().addLast(new SslHandler(tlsEngine(target.address())));
+                            fresh.pipeline()
+                                    .addLast(new SslHandler(
+                                            tlsEngine(tls == null ? SSLContext.getDefault() : tls, target.address())));
                         }
                         fresh.pipeline().addLast(Link.this);
                     }
@@ -87,8 +89,8 @@ final class Link extends ChannelInboundHandlerAdapter {
                 TimeUnit.MILLISECONDS);
     }
 
-    private static SSLEngine tlsEngine(InetSocketAddress address) throws NoSuchAlgorithmException {
-        SSLEngine engine = SSLContext.getDefault().createSSLEngine(address.getHostString(), address.getPort());
+    private static SSLEngine tlsEngine(SSLContext tls, InetSocketAddress address) {
+        SSLEngine engine = tls.createSSLEngine(address.getHostString(), address.getPort());
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");

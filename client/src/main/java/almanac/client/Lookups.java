@@ -14,6 +14,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fast way to read: pipelined, straight to a node that holds a copy, and around any node that is dead, frozen or
@@ -31,14 +33,14 @@ public final class Lookups implements AutoCloseable {
     private final AtomicInteger pendingKeys = new AtomicInteger();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    Lookups(Almanac almanac, String token, SeenVersions seen, LookupOptions options) {
+    Lookups(Almanac almanac, String token, @Nullable SSLContext tls, SeenVersions seen, LookupOptions options) {
         this.options = options;
         this.seen = seen;
         this.routes = new Routes(almanac);
         this.threads = new MultiThreadIoEventLoopGroup(
                 options.threads(), new DefaultThreadFactory("almanac-lookups", true), NioIoHandler.newFactory());
         for (int i = 0; i < options.threads(); i++) {
-            lanes.add(new Lane(threads.next(), token, options, routes, seen, pendingKeys));
+            lanes.add(new Lane(threads.next(), token, tls, options, routes, seen, pendingKeys));
         }
     }
 

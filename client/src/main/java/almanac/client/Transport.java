@@ -21,14 +21,22 @@ final class Transport {
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
     Transport(List<URI> urls, String token, ClientOptions options) {
-        this.http = HttpClient.newBuilder()
+        HttpClient.Builder builder = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .followRedirects(HttpClient.Redirect.NEVER)
-                .connectTimeout(Duration.ofSeconds(2))
-                .build();
+                .connectTimeout(Duration.ofSeconds(2));
+        this.http = (options.tls() == null ? builder : builder.sslContext(options.tls())).build();
         this.nodes = urls.stream().map(url -> new HttpNode(http, url)).toList();
         this.token = token;
         this.options = options;
+    }
+
+    ClientOptions options() {
+        return options;
+    }
+
+    int nodeCount() {
+        return nodes.size();
     }
 
     /** The reply to a call that succeeded. Any other end is an {@link AlmanacClientException}. */

@@ -1,8 +1,10 @@
 package almanac.cli.cluster;
 
+import almanac.client.Authorities;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
 import almanac.server.pointer.PointerService;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine, one process a node. The processes outlive this one. Failures that an operator can mend are
@@ -200,13 +205,16 @@ public final class LocalCluster {
 
     private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
+        SSLSocketFactory tls = config.usesTls()
+                ? Authorities.in(TlsFiles.authoritiesOf(config)).getSocketFactory()
+                : null;
         List<NodeConfig> waiting = new ArrayList<>(nodes);
         while (true) {
             // A node that was ready may die too, and be the reason that others never are.
             for (NodeConfig node : nodes) {
                 requireRunning(node);
             }
-            while (!waiting.isEmpty() && isReady(waiting.getFirst())) {
+            while (!waiting.isEmpty() && isReady(waiting.getFirst(), tls)) {
                 waiting.removeFirst();
             }
             if (waiting.isEmpty()) {
@@ -214,7 +222,7 @@ public final class LocalCluster {
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 NodeConfig first = waiting.getFirst();
-                waiting.removeIf(LocalCluster::isReady);
+                waiting.removeIf(node -> isReady(node, tls));
                 throw new ClusterException("still not ready after %d s, and left running: %s. %s"
                         .formatted(
                                 READY_TIMEOUT.toSeconds(),
@@ -238,10 +246,13 @@ public final class LocalCluster {
         }
     }
 
-    private static boolean isReady(NodeConfig node) {
+    private static boolean isReady(NodeConfig node, @Nullable SSLSocketFactory tls) {
         try {
             HttpURLConnection health =
                     (HttpURLConnection) node.url().resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
+            if (tls != null) {
+                ((HttpsURLConnection) health).setSSLSocketFactory(tls);
+            }
             health.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
             health.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
             try {

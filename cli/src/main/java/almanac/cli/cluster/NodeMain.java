@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.UnsafeNetworkException;
 import almanac.server.node.RunningNode;
 import java.io.Closeable;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ public final class NodeMain {
         try {
             ClusterConfig cluster = ClusterConfig.read(Path.of(arguments[0]));
             run(cluster, cluster.node(arguments[1]));
-        } catch (ClusterException e) {
+        } catch (ClusterException | UnsafeNetworkException e) {
             System.err.println("almanac: " + e.getMessage());
         } catch (Throwable e) {
             LOG.error("The node could not start", e);

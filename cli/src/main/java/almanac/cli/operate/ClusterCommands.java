@@ -16,7 +16,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -30,7 +29,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Set up a cluster on separate machines.",
-        subcommands = {ClusterCommands.Init.class, ClusterCommands.Format.class, ClusterCommands.Force.class},
+        subcommands = {
+            ClusterCommands.Init.class,
+            CertifyCommand.class,
+            ClusterCommands.Format.class,
+            ClusterCommands.Force.class
+        },
         footer = "  almanac cluster init --help")
 public final class ClusterCommands {
     @Command(
@@ -40,7 +44,7 @@ public final class ClusterCommands {
                 "Each argument is one process. The roles are pointer, store, commit, build and serve."
             },
             footer = {
-                "  almanac cluster init --dir prod db{1,2,3}=pointer,store \\",
+                "  almanac cluster init --tls --dir prod db{1,2,3}=pointer,store \\",
                 "      work{1,2}=commit work{1,2}=build edge{1..20}=serve"
             })
     static final class Init implements Callable<Integer> {
@@ -56,8 +60,8 @@ public final class ClusterCommands {
                 description = "The first port on each host. Default: ${DEFAULT-VALUE}.")
         int port = Ports.DEFAULT_FIRST;
 
-        @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for cluster.json.")
-        Map<String, String> settings = new LinkedHashMap<>();
+        @Mixin
+        SettingOptions settings = new SettingOptions();
 
         @Mixin
         Output output = new Output();
@@ -65,7 +69,7 @@ public final class ClusterCommands {
         @Override
         public Integer call() throws IOException {
             ClusterConfig config =
-                    ClusterFiles.create(dir, members.stream().map(Init::member).toList(), port, settings);
+                    ClusterFiles.create(dir, members.stream().map(Init::member).toList(), port, settings.all());
             output.result(
                     Map.of(
                             "dir",
@@ -79,6 +83,10 @@ public final class ClusterCommands {
                     1. Copy %s to every machine. It holds the cluster's secrets.
                     2. Once, for each pointer node on its machine: almanac cluster format --cluster FOLDER/cluster.json --id ID
                     3. For each node on its machine:               almanac node --cluster FOLDER/cluster.json --id ID""".formatted(config.folder()));
+            if (!config.usesTls() && !config.isOn("allow_plaintext_network")) {
+                output.remark(
+                        "Nodes will listen only on loopback. For other hosts, make the cluster with --tls, or with --set allow_plaintext_network=true.");
+            }
             if (config.with(Role.POINTER).size() < 3 || config.with(Role.STORE).size() < 3) {
                 output.remark("With fewer than 3 pointer or store nodes, the cluster won't survive the loss of one.");
             }

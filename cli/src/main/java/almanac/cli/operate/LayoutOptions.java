@@ -3,9 +3,8 @@ package almanac.cli.operate;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.Ports;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape a new cluster on this machine. */
@@ -37,10 +36,10 @@ final class LayoutOptions {
     @Nullable
     Path servingParent;
 
-    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for cluster.json.")
-    Map<String, String> settings = new LinkedHashMap<>();
+    @Mixin
+    SettingOptions settings = new SettingOptions();
 
     Layout layout() {
-        return new Layout(port, serving, stores, committers, builders, settings, servingParent);
+        return new Layout(port, serving, stores, committers, builders, settings.all(), servingParent);
     }
 }

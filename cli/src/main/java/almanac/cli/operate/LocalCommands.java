@@ -4,10 +4,12 @@ import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
 import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.Text;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -61,12 +63,13 @@ public final class LocalCommands {
                       API and web page  %s
                       Admin token       %s
                       Stop it with      almanac down --dir %s""".formatted(
-                                    Text.count(config.nodes().size(), "node"),
-                                    started,
-                                    Text.duration(System.nanoTime() - startNanos),
-                                    url,
-                                    tokenFile,
-                                    dir));
+                                            Text.count(config.nodes().size(), "node"),
+                                            started,
+                                            Text.duration(System.nanoTime() - startNanos),
+                                            url,
+                                            tokenFile,
+                                            dir)
+                            + (config.usesTls() ? "\n  Clients trust     " + TlsFiles.authoritiesOf(config) : ""));
             return Exit.OK.code();
         }
 
@@ -74,7 +77,9 @@ public final class LocalCommands {
             LocalCluster cluster = LocalCluster.open(dir);
             ClusterConfig config = cluster.config();
             if (!asked.nodes().equals(LayoutOptions.STANDARD.nodes())
-                    && !asked.nodes().equals(config.nodes())) {
+                    && !new ClusterConfig(dir, asked.nodes(), config.settings())
+                            .nodes()
+                            .equals(config.nodes())) {
                 output.remark("The cluster exists, so it keeps the nodes and ports in its cluster.json.");
             }
             Map<String, String> merged = new LinkedHashMap<>(config.settings());
@@ -82,10 +87,14 @@ public final class LocalCommands {
             if (merged.equals(config.settings())) {
                 return cluster;
             }
+            ClusterConfig changed = new ClusterConfig(config.folder(), config.nodes(), merged);
             if (!cluster.isDown()) {
+                if (changed.usesTls() != config.usesTls()) {
+                    throw new Failure(Exit.USAGE, "all nodes must switch TLS together. Stop them first: almanac down");
+                }
                 output.remark("Nodes that are running take the new settings when they next start.");
             }
-            new ClusterConfig(config.folder(), config.nodes(), merged).write();
+            changed.write();
             return LocalCluster.open(dir);
         }
     }

@@ -81,7 +81,7 @@ public final class RecoverCommand implements Callable<Integer> {
     private Layout layout(Recovery recovery) {
         Map<String, String> settings = new LinkedHashMap<>(recovery.settings());
         settings.keySet().removeIf(name -> name.startsWith("s3_") || name.startsWith("tls"));
-        settings.putAll(options.settings);
+        settings.putAll(options.settings.all());
         return options.layout().withSettings(settings);
     }
 

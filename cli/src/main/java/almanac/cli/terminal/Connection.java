@@ -2,14 +2,18 @@ package almanac.cli.terminal;
 
 import almanac.cli.cluster.LocalCluster;
 import almanac.client.Almanac;
+import almanac.client.Authorities;
 import almanac.client.ClientOptions;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,13 +34,27 @@ public final class Connection {
     @Nullable
     Path tokenFile;
 
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:ALMANAC_CA_FILE}",
+            description = "Trust the CA in this PEM file. Also ALMANAC_CA_FILE.")
+    @Nullable
+    Path authorities;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep retrying. Default: 30.")
     int timeoutSeconds = 30;
 
     public Almanac open() throws IOException {
         List<URI> nodes = nodes();
-        return Almanac.connect(
-                nodes, token(nodes), ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(timeoutSeconds)));
+        Optional<ClusterConfig> local = localClusterOf(nodes);
+        ClientOptions options = ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(timeoutSeconds));
+        if (authorities != null) {
+            options = options.withTls(Authorities.in(authorities));
+        } else if (local.isPresent() && local.get().usesTls()) {
+            options = options.withTls(Authorities.in(TlsFiles.authoritiesOf(local.get())));
+        }
+        return Almanac.connect(nodes, token(local), options);
     }
 
     public List<URI> nodes() throws IOException {
@@ -56,22 +74,28 @@ public final class Connection {
         return urlsOf(folder.running());
     }
 
-    /** The local admin token goes only to its own cluster's nodes. */
-    private String token(List<URI> nodes) throws IOException {
+    private String token(Optional<ClusterConfig> local) throws IOException {
         if (tokenFile != null) {
             return Files.readString(tokenFile).strip();
         }
         if (!environment("ALMANAC_TOKEN").isEmpty()) {
             return environment("ALMANAC_TOKEN");
         }
+        return local.map(ClusterConfig::adminToken)
+                .orElseThrow(() ->
+                        new Failure(Exit.DENIED, "that cluster needs a token. Set ALMANAC_TOKEN, or use --token-file"));
+    }
+
+    /** The local cluster's admin token and CA are only for its own nodes. */
+    private Optional<ClusterConfig> localClusterOf(List<URI> nodes) throws IOException {
         Path dir = folder.namedOrLastStarted();
         if (LocalCluster.exists(dir)) {
             LocalCluster cluster = LocalCluster.open(dir);
             if (urlsOf(cluster).containsAll(nodes)) {
-                return cluster.config().adminToken();
+                return Optional.of(cluster.config());
             }
         }
-        throw new Failure(Exit.DENIED, "that cluster needs a token. Set ALMANAC_TOKEN, or use --token-file");
+        return Optional.empty();
     }
 
     private static List<URI> urlsOf(LocalCluster cluster) {

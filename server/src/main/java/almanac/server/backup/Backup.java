@@ -80,7 +80,7 @@ public final class Backup {
     /** Adds a backup to a folder. Once that is complete, it deletes all but {@code keep} backups there. */
     public static Result take(ClusterConfig cluster, Path into, int keep, Tally tally) throws IOException {
         BackupFolder folder = new BackupFolder(into);
-        PeerNetwork network = new PeerNetwork(cluster.secret());
+        PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (Closeable _ = folder.lock();
                 OperatorMap map = new OperatorMap(cluster, network);
                 ClosableObjectStore store = ObjectStores.open(cluster, network);

@@ -103,7 +103,7 @@ public final class Recovery {
     /** The cluster's store must be running and empty, and no other node of it running. */
     public Result into(ClusterConfig cluster, Tally tally) throws IOException {
         requireNew(cluster);
-        try (ClosableObjectStore store = ObjectStores.open(cluster, new PeerNetwork(cluster.secret()))) {
+        try (ClosableObjectStore store = ObjectStores.open(cluster, PeerNetwork.forOperator(cluster))) {
             if (!isUnfinished(cluster)) {
                 if (!Patiently.await(() -> store.list("", "", 1)).isEmpty()) {
                     throw inUse(cluster);

@@ -28,6 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, String> settings) {
     public static final String FILE = "cluster.json";
+    public static final String TLS = "tls";
     private static final String ADMIN_TOKEN = "admin.token";
     private static final String SECRET = "cluster.secret";
     private static final int FORMAT_VERSION = 1;
@@ -43,6 +44,13 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
             List<NodeConfig> nodes,
             @Nullable Map<String, String> settings) {}
 
+    /** With TLS on, every url is https. */
+    public ClusterConfig {
+        if (isOn(settings, TLS)) {
+            nodes = nodes.stream().map(NodeConfig::withHttps).toList();
+        }
+    }
+
     public static ClusterConfig read(Path file) {
         Stored stored = JSON.readValue(file, Stored.class);
         if (stored.format() != null && stored.format() != FORMAT_VERSION) {
@@ -52,11 +60,14 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         return new ClusterConfig(folder, stored.nodes(), Objects.requireNonNullElse(stored.settings(), Map.of()));
     }
 
-    /** Writes cluster.json, and makes the token and the secret if there are none. */
+    /** Writes cluster.json, and makes the token, the secret and the certificates if there are none. */
     public void write() throws IOException {
         Files.createDirectories(folder);
         createSecret(folder.resolve(ADMIN_TOKEN));
         createSecret(folder.resolve(SECRET));
+        if (usesTls() && !settings.containsKey(TlsFiles.CERTIFICATE_SETTING)) {
+            PrivateAuthority.issueMissing(this);
+        }
         Path draft = folder.resolve(FILE + ".new");
         writeSynced(draft, JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, settings)));
         Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
@@ -81,6 +92,22 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
     public long setting(String name, long otherwise) {
         String value = settings.get(name);
         return value == null ? otherwise : Long.parseLong(value);
+    }
+
+    public boolean usesTls() {
+        return isOn(TLS);
+    }
+
+    public boolean isOn(String name) {
+        return isOn(settings, name);
+    }
+
+    private static boolean isOn(Map<String, String> settings, String name) {
+        return switch (settings.getOrDefault(name, "false")) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException("the setting " + name + " must be true or false");
+        };
     }
 
     public String adminToken() {

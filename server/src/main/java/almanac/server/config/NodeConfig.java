@@ -25,6 +25,11 @@ public record NodeConfig(
         return roles.contains(role);
     }
 
+    NodeConfig withHttps() {
+        URI secure = URI.create("https:" + url.getRawSchemeSpecificPart());
+        return new NodeConfig(id, roles, secure, dir, respPort, storePort, bulkPort, pointerPort, raftPort);
+    }
+
     public String host() {
         return url.getHost();
     }

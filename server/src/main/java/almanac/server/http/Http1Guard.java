@@ -59,8 +59,15 @@ final class Http1Guard extends ChannelDuplexHandler {
                                         .channelHandlerContext()
                                         .pipeline();
                                 setUpHttp.handle(socket);
-                                new Http1Guard(pipeline, idleMillis).joinOnceProtocolIsKnown(pipeline);
+                                Http1Guard guard = new Http1Guard(pipeline, idleMillis);
+                                if (socket.isSsl()) {
+                                    guard.join(pipeline);
+                                } else {
+                                    guard.joinOnceProtocolIsKnown(pipeline);
+                                }
                             })
+                            // A failed handshake is the client's to report.
+                            .exceptionHandler(_ -> {})
                             .listen());
         });
     }
@@ -76,16 +83,20 @@ final class Http1Guard extends ChannelDuplexHandler {
         unsentBytes = unsentNow;
     }
 
+    private void join(ChannelPipeline pipeline) {
+        if (pipeline.get("httpEncoder") == null) {
+            idleCheck.cancel(false);
+        } else {
+            pipeline.addAfter("httpEncoder", null, this);
+        }
+    }
+
     private void joinOnceProtocolIsKnown(ChannelPipeline pipeline) {
         // Vert.x's detector of the protocol passes bytes on only when it has put a decoder in place.
         pipeline.addAfter(pipeline.context(Http1xOrH2CHandler.class).name(), null, new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
-                if (pipeline.get("httpEncoder") == null) {
-                    idleCheck.cancel(false);
-                } else {
-                    pipeline.addAfter("httpEncoder", null, Http1Guard.this);
-                }
+                join(pipeline);
                 pipeline.remove(this);
                 context.fireChannelRead(bytes);
             }

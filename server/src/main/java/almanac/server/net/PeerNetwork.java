@@ -2,6 +2,8 @@ package almanac.server.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpClientOptions;
@@ -9,16 +11,36 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.NetServerOptions;
+import java.net.UnknownHostException;
 import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 
-/** The one place that sets up connections between nodes, so that all of them authenticate in the same way. */
+/** The one place that sets up connections between nodes, so that all of them authenticate and encrypt in the same way. */
 public final class PeerNetwork {
     private static final String SECRET_HEADER = "almanac-node-secret";
 
     private final String secret;
     private final byte[] secretBytes;
+    private final @Nullable Tls tls;
 
+    /** A network without TLS, whatever the cluster uses. For tests. */
     public PeerNetwork(String secret) {
+        this(secret, null);
+    }
+
+    /** @throws UnsafeNetworkException if the node's certificate won't do, or it needs one and has none */
+    public static PeerNetwork of(ClusterConfig cluster, NodeConfig self) throws UnknownHostException {
+        return new PeerNetwork(cluster.secret(), Tls.of(cluster, self));
+    }
+
+    /** For an operator's command, which calls nodes and listens on no port. */
+    public static PeerNetwork forOperator(ClusterConfig cluster) {
+        return new PeerNetwork(cluster.secret(), Tls.trusting(cluster));
+    }
+
+    private PeerNetwork(String secret, @Nullable Tls tls) {
+        this.tls = tls;
         this.secret = secret;
         this.secretBytes = secret.getBytes(UTF_8);
     }
@@ -33,15 +55,31 @@ public final class PeerNetwork {
     }
 
     public HttpServerOptions serverOptions(String host, int port) {
-        return new HttpServerOptions()
+        return secured(new HttpServerOptions()
                 .setHost(host)
                 .setPort(port)
                 .setTcpNoDelay(true)
-                .setReuseAddress(true);
+                .setReuseAddress(true));
+    }
+
+    /** Turns TLS on for a port, if the cluster uses it. */
+    public <T extends NetServerOptions> T secured(T options) {
+        if (tls != null) {
+            tls.secure(options);
+        }
+        return options;
     }
 
     public HttpClientOptions clientOptions() {
-        return new HttpClientOptions().setTcpNoDelay(true).setKeepAlive(true).setConnectTimeout(1000);
+        HttpClientOptions options = new HttpClientOptions()
+                .setTcpNoDelay(true)
+                .setKeepAlive(true)
+                .setConnectTimeout(1000)
+                .setVerifyHost(true);
+        if (tls != null) {
+            tls.secure(options);
+        }
+        return options;
     }
 
     /** A request that the other node will trust. */

@@ -19,6 +19,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +60,8 @@ final class HttpPeers implements Peers {
                 network.clientOptions()
                         .setProtocolVersion(HttpVersion.HTTP_2)
                         .setHttp2ClearTextUpgrade(false)
+                        .setUseAlpn(true)
+                        .setAlpnVersions(List.of(HttpVersion.HTTP_2))
                         .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                         .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)),
                 new PoolOptions().setHttp2MaxSize(1).setMaxWaitQueueSize(MAX_WAITING));

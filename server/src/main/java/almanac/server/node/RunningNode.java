@@ -51,7 +51,7 @@ public final class RunningNode implements AutoCloseable {
     private void wire(ClusterConfig cluster, NodeConfig self) throws IOException {
         int cores = Runtime.getRuntime().availableProcessors();
         Path folder = cluster.folderOf(self);
-        PeerNetwork network = new PeerNetwork(cluster.secret());
+        PeerNetwork network = PeerNetwork.of(cluster, self);
         PointerService pointerService =
                 self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network)) : null;
         StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
@@ -85,7 +85,7 @@ public final class RunningNode implements AutoCloseable {
                 .listen(PeerNetwork.eventLoops(loops), loops);
         if (self.has(Role.SERVE)) {
             int respLoops = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
-            new RespServer(self, engine).listen(PeerNetwork.eventLoops(respLoops), respLoops);
+            new RespServer(self, network, engine).listen(PeerNetwork.eventLoops(respLoops), respLoops);
         }
     }
 

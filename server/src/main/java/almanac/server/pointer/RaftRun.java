@@ -3,6 +3,7 @@ package almanac.server.pointer;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -48,6 +50,16 @@ final class RaftRun implements AutoCloseable {
         RaftGate gate = new RaftGate(cluster.secret(), image.position().groupId());
         Parameters parameters = new Parameters();
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate));
+        if (cluster.usesTls()) {
+            TlsFiles files = TlsFiles.of(cluster, node.host());
+            GrpcConfigKeys.TLS.setConf(
+                    parameters,
+                    new GrpcTlsConfig(
+                            files.key().toFile(),
+                            files.certificate().toFile(),
+                            files.authorities().toFile(),
+                            /* mTlsEnabled= */ false));
+        }
         List<RaftPeer> peers = cluster.with(Role.POINTER).stream()
                 .map(peer -> RaftPeer.newBuilder()
                         .setId(peer.id())

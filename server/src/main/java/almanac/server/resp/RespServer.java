@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Engine;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -16,16 +17,18 @@ import java.util.function.Supplier;
 /** A serving node's RESP port. */
 public final class RespServer {
     private final NodeConfig self;
+    private final PeerNetwork network;
     private final Engine engine;
 
-    public RespServer(NodeConfig self, Engine engine) {
+    public RespServer(NodeConfig self, PeerNetwork network, Engine engine) {
         this.self = self;
+        this.network = network;
         this.engine = engine;
     }
 
     /** Blocks until the port is bound, with one server on each of {@code loops} event loops. */
     public void listen(Vertx vertx, int loops) {
-        NetServerOptions options = new NetServerOptions()
+        NetServerOptions options = network.secured(new NetServerOptions())
                 .setHost(self.host())
                 .setPort(requireNonNull(self.respPort()))
                 .setAcceptBacklog(4096)
@@ -36,6 +39,8 @@ public final class RespServer {
             RespWriter writerOfLoop = new RespWriter();
             return vertx.createNetServer(options)
                     .connectHandler(socket -> takeOver(socket, writerOfLoop))
+                    // A failed handshake is the client's to report.
+                    .exceptionHandler(_ -> {})
                     .listen();
         };
         vertx.deployVerticle(server, new DeploymentOptions().setInstances(loops))

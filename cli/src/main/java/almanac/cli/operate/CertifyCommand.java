@@ -1,0 +1,54 @@
+package almanac.cli.operate;
+
+import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Output;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "certify",
+        description = {
+            "Give each host that has no certificate one from the cluster's private CA.",
+            "To renew one, delete it from tls/hosts first."
+        },
+        footer = "  almanac cluster certify --dir prod")
+final class CertifyCommand implements Callable<Integer> {
+    @Option(names = "--dir", required = true, paramLabel = "FOLDER", description = "The cluster's folder.")
+    Path dir = Path.of("");
+
+    @Mixin
+    Output output = new Output();
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfig config = ClusterFiles.read(dir.resolve(ClusterConfig.FILE));
+        if (!config.usesTls()) {
+            throw new Failure(Exit.USAGE, "TLS is off. Add \"tls\": \"true\" to the settings in cluster.json first");
+        }
+        config.write();
+        for (NodeConfig node : config.nodes()) {
+            Path certificate = TlsFiles.of(config, node.host()).certificate();
+            if (Files.notExists(certificate)) {
+                throw new Failure(
+                        Exit.FAILED,
+                        "can't make " + certificate
+                                + ". That needs tls/ca.key, and no tls_certificate in the settings");
+            }
+        }
+        output.result(
+                Map.of("dir", config.folder().toString()),
+                () -> "Every host has a certificate. Copy the new ones to their machines, and restart their nodes.");
+        return Exit.OK.code();
+    }
+}

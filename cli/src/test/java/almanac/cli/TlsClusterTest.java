@@ -1,0 +1,127 @@
+package almanac.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.cli.terminal.Exit;
+import almanac.client.Almanac;
+import almanac.client.Authorities;
+import almanac.client.ClientOptions;
+import almanac.client.Lookups;
+import almanac.client.TableName;
+import almanac.client.UnavailableException;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
+import almanac.server.pointer.PointerService;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class TlsClusterTest {
+    private static final TableName PRICES = TableName.parse("acme/prices");
+    private static final int ROWS = 100_000;
+
+    @Test
+    void theMainJobRunsOverTlsAndNoPortSpeaksPlaintext(@TempDir Path home) throws Exception {
+        Installation cli = Installation.in(home);
+        // Three processes with several roles each use every kind of connection, and start sooner than thirteen.
+        cli.ok("cluster init --tls --dir data --port " + Ports.findFree()
+                + " 127.0.0.1=pointer,store,serve 127.0.0.1=pointer,store,commit 127.0.0.1=pointer,store,build");
+        LocalCluster cluster = LocalCluster.open(home.resolve("data"));
+        ClusterConfig config = cluster.config();
+        config.nodes().forEach(node -> PointerService.format(config, node));
+        Files.delete(TlsFiles.of(config, "127.0.0.1").certificate());
+        cli.ok("cluster certify --dir data");
+        try {
+            cluster.up();
+            SSLContext trust = Authorities.in(TlsFiles.authoritiesOf(config));
+            URI serving = config.nodes().getFirst().url();
+            uploadEditAndLookUp(cli, connect(serving, config, trust));
+            for (NodeConfig node : config.nodes()) {
+                for (int port : portsOf(node)) {
+                    try (SSLSocket socket = (SSLSocket) trust.getSocketFactory().createSocket(node.host(), port)) {
+                        socket.startHandshake();
+                    }
+                    assertThat(replyToPlaintext(node.host(), port)).doesNotContain("HTTP", "-", "+PONG");
+                }
+            }
+
+            cli.ok("backup --dir data backups");
+            cli.ok("status --token-file data/admin.token --ca-file data/tls/ca.pem --url " + serving);
+            assertThat(cli.run("status --token-file data/admin.token --url " + serving)
+                            .expect(Exit.UNAVAILABLE)
+                            .err())
+                    .contains("is not trusted", "--ca-file");
+            URI otherName = URI.create("https://localhost:" + serving.getPort());
+            assertThatThrownBy(connect(otherName, config, trust)::status)
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("is not trusted");
+        } finally {
+            cluster.retire();
+        }
+    }
+
+    private static void uploadEditAndLookUp(Installation cli, Almanac almanac) throws Exception {
+        Random random = new Random(1);
+        StringBuilder csv = new StringBuilder("sku,price,note\n");
+        for (int row = 0; row < ROWS; row++) {
+            csv.append("sku-%d,%d,%x%x\n".formatted(row, row, random.nextLong(), random.nextLong()));
+        }
+        assertThat(cli.write("prices.csv", csv.toString()).toFile().length()).isGreaterThan(4 << 20);
+        almanac.createTenant("acme");
+        cli.ok("upload acme/prices prices.csv --dir data");
+        almanac.table(PRICES).patch("sku-7", Map.of("price", "9.50"));
+        almanac.table(PRICES).delete("sku-8");
+
+        assertThat(almanac.table(PRICES).get("sku-7").row().orElseThrow()).containsEntry("price", "9.50");
+        assertThat(almanac.table(PRICES).get("sku-8").row()).isEmpty();
+        try (Lookups resp = almanac.openLookups()) {
+            assertThat(resp.get(PRICES, "sku-7").value(0, "price")).isEqualTo("9.50");
+            assertThat(resp.get(PRICES, "sku-99999").value(0, "price")).isEqualTo("99999");
+        }
+    }
+
+    private static Almanac connect(URI url, ClusterConfig config, SSLContext trust) {
+        return Almanac.connect(List.of(url), config.adminToken(), ClientOptions.DEFAULT.withTls(trust));
+    }
+
+    private static List<Integer> portsOf(NodeConfig node) {
+        return Stream.of(
+                        node.url().getPort(),
+                        node.respPort(),
+                        node.storePort(),
+                        node.bulkPort(),
+                        node.pointerPort(),
+                        node.raftPort())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** All that arrives before the node hangs up. Both HTTP and RESP would answer this request. */
+    private static String replyToPlaintext(String host, int port) throws IOException {
+        try (Socket socket = new Socket(host, port)) {
+            socket.getOutputStream().write("GET /health HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        } catch (SocketException reset) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package almanac.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLHandshakeException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerNetworkTest {
+    private static final Map<String, String> TLS = Map.of("tls", "true");
+    /** Only ever a setting: nothing listens on it. */
+    private static final String EVERY_INTERFACE = "0.0.0.0";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void plaintextBeyondLoopbackNeedsToBeAskedFor() throws IOException {
+        assertThatThrownBy(() -> network(cluster("a", Map.of(), EVERY_INTERFACE)))
+                .isInstanceOf(UnsafeNetworkException.class)
+                .hasMessageContainingAll("--tls", "allow_plaintext_network=true");
+        assertThat(isSecure(cluster("a", Map.of("allow_plaintext_network", "true"), EVERY_INTERFACE)))
+                .isFalse();
+        assertThat(isSecure(cluster("a", Map.of(), "127.0.0.1"))).isFalse();
+        assertThat(isSecure(cluster("a", TLS, EVERY_INTERFACE))).isTrue();
+    }
+
+    @Test
+    void aSlipInTheSettingsNeverTurnsTlsOff() throws IOException {
+        assertThatThrownBy(() -> cluster("a", Map.of("tls", "yes"), "localhost"))
+                .hasMessageContaining("true or false");
+        ClusterConfig secure = cluster("a", TLS, "localhost");
+        assertThatThrownBy(() -> network(new ClusterConfig(secure.folder(), secure.nodes(), Map.of())))
+                .hasMessageContaining("has an https url, but TLS is off");
+    }
+
+    @Test
+    void aNodeWithACertificateThatOthersWouldRefuseDoesNotStart() throws IOException {
+        cluster("own", TLS, "localhost", "127.0.0.1");
+        cluster("foreign", TLS, "localhost");
+        assertThat(isSecure(bringing("own/tls/hosts/localhost.pem", "own/tls/hosts/localhost.key")))
+                .isTrue();
+        for (ClusterConfig wrong : List.of(
+                bringing("own/tls/hosts/127.0.0.1.pem", "own/tls/hosts/127.0.0.1.key"),
+                bringing("foreign/tls/hosts/localhost.pem", "foreign/tls/hosts/localhost.key"),
+                bringing("own/tls/hosts/localhost.pem", "own/tls/hosts/127.0.0.1.key"),
+                bringing("own/cluster.json", "own/tls/hosts/localhost.key"))) {
+            assertThatThrownBy(() -> network(wrong))
+                    .hasMessageContaining("must be a current certificate for localhost");
+        }
+        assertThatThrownBy(() -> network(bringing("missing.pem", "own/tls/hosts/localhost.key")))
+                .hasMessageContainingAll("missing.pem", "tls_certificate");
+    }
+
+    @Test
+    void aHostThatIsAddedLaterGetsACertificateFromTheSameAuthority() throws IOException {
+        Path before = Files.copy(TlsFiles.authoritiesOf(cluster("a", TLS, "localhost")), dir.resolve("before"));
+        ClusterConfig grown = cluster("a", TLS, "127.0.0.1", "localhost");
+        assertThat(TlsFiles.authoritiesOf(grown)).hasSameTextualContentAs(before);
+        assertThat(isSecure(grown)).isTrue();
+        assertThat(Files.getPosixFilePermissions(TlsFiles.of(grown, "127.0.0.1").key()))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void aNodeCallsOnlyAPeerWithTheRightNameAndAuthority() throws IOException {
+        PeerNetwork own = network(cluster("own", TLS, "127.0.0.1"));
+        PeerNetwork foreign = network(cluster("foreign", TLS, "127.0.0.1"));
+        Vertx vertx = PeerNetwork.eventLoops(1);
+        try {
+            int port = vertx.createHttpServer(own.serverOptions("127.0.0.1", 0))
+                    .requestHandler(request -> request.response().end())
+                    .listen()
+                    .await()
+                    .actualPort();
+            assertThat(call(vertx, own, "127.0.0.1", port)).isEqualTo(200);
+            assertThatThrownBy(() -> call(vertx, own, "localhost", port)).isInstanceOf(SSLHandshakeException.class);
+            assertThatThrownBy(() -> call(vertx, foreign, "127.0.0.1", port)).isInstanceOf(SSLHandshakeException.class);
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    private static int call(Vertx vertx, PeerNetwork from, String host, int port) {
+        HttpClientAgent client = vertx.createHttpClient(from.clientOptions().setConnectTimeout(60_000));
+        try {
+            return client.request(from.request(HttpMethod.GET, host, port, "/"))
+                    .compose(HttpClientRequest::send)
+                    .await()
+                    .statusCode();
+        } finally {
+            client.close();
+        }
+    }
+
+    private ClusterConfig bringing(String certificate, String key) throws IOException {
+        return cluster(
+                "brought",
+                Map.of(
+                        "tls",
+                        "true",
+                        "tls_certificate",
+                        "../" + certificate,
+                        "tls_key",
+                        "../" + key,
+                        "tls_ca",
+                        "../own/tls/ca.pem"),
+                "localhost");
+    }
+
+    private ClusterConfig cluster(String folder, Map<String, String> settings, String... hosts) throws IOException {
+        List<NodeConfig> nodes = Stream.of(hosts)
+                .map(host -> new NodeConfig(
+                        host,
+                        List.of(Role.COMMIT),
+                        URI.create("http://" + host + ":1"),
+                        host,
+                        null,
+                        null,
+                        null,
+                        null,
+                        null))
+                .toList();
+        ClusterConfig cluster = new ClusterConfig(dir.resolve(folder), nodes, settings);
+        cluster.write();
+        return cluster;
+    }
+
+    private static PeerNetwork network(ClusterConfig cluster) throws IOException {
+        return PeerNetwork.of(cluster, cluster.nodes().getFirst());
+    }
+
+    private static boolean isSecure(ClusterConfig cluster) throws IOException {
+        return network(cluster).serverOptions("127.0.0.1", 0).isSsl();
+    }
+}
