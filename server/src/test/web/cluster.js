@@ -57,6 +57,7 @@ export async function startCluster() {
     /** @type {string} */
     url,
     adminToken,
+    dir,
     /**
      * Calls the API as the admin. A string is sent as it is, and anything else as JSON.
      * @param {string} method

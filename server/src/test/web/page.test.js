@@ -1,7 +1,8 @@
 // The web page in Chromium, against a real node. bin/test-web runs it.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, afterEach, before, beforeEach, describe, it } from "node:test";
 import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
@@ -121,7 +122,7 @@ describe("the web page", { timeout: 600_000 }, () => {
   });
 
   afterEach(async () => {
-    await page.unrouteAll();
+    await page.unrouteAll({ behavior: "wait" });
     await page.evaluate(() => sessionStorage.clear());
     await page.goto("about:blank");
     assert.deepEqual(faults, []);
@@ -150,12 +151,34 @@ describe("the web page", { timeout: 600_000 }, () => {
     assert.deepEqual(await page.locator(".tabs a").allTextContents(), ["Rows", "History"]);
   });
 
-  it("shows the admin the cluster", async () => {
+  it("lets the admin see the cluster, and make a tenant and an empty table", async () => {
     await page.goto(cluster.url);
     await signIn(cluster.adminToken);
     await page.getByRole("link", { name: "acme" }).waitFor();
     await tab("Cluster");
     await see("1 of 1 nodes ready");
+
+    await tab("Almanac");
+    await button("New tenant").click();
+    await press(..."two", "Enter");
+    await button("New table").click();
+    await press("t", "Tab", ..."a,b", "Enter");
+    await see("No rows yet");
+    assert.deepEqual((await cluster.call("GET", "/v1/tenants/two/tables/t")).columns, ["a", "b"]);
+  });
+
+  it("says how far each copy lags", async () => {
+    await openTable();
+    const copies = [
+      { node: "slow", version: 1 },
+      { node: "lost", version: null },
+    ];
+    await page.route(`**${table}`, async (route) =>
+      route.fulfill({ json: { ...(await (await route.fetch()).json()), copies } }),
+    );
+    await colleagueSets("web-1", { tier: "newer" });
+    await see(/v1 · 1 version, \d+ s behind/);
+    await see("lost not answering");
   });
 
   it("asks before it overwrites a colleague's change to the same cell, and keeps theirs to another", async () => {
@@ -308,6 +331,34 @@ describe("the web page", { timeout: 600_000 }, () => {
     assert.deepEqual(await storedRows(), ["Malmö,last", "Oslo,ok"]);
   });
 
+  it("refuses a large file by its start, but not for the row that the probe cuts", async () => {
+    await openTable();
+    await tab("Upload");
+    const row = (/** @type {number} */ index) => `h${index},"${"line\n".repeat(20_000)}",gold\n`;
+    const rows = Array.from({ length: 340 }, (_, index) => row(index)).join("");
+    const sent = await page.evaluateHandle(() => {
+      /** @type {number[]} */
+      const sizes = [];
+      const send = XMLHttpRequest.prototype.send;
+      XMLHttpRequest.prototype.send = function (/** @type {Blob} */ body) {
+        sizes.push(body.size);
+        send.call(this, body);
+      };
+      return sizes;
+    });
+    const choose = async (/** @type {string} */ header) => {
+      const path = join(cluster.dir, `${header}.csv`);
+      writeFileSync(path, `${header}\n${rows}`);
+      await page.locator("input[type=file]").setInputFiles(path);
+    };
+    await choose("host,team,level");
+    await button("Change the table's columns").waitFor();
+    assert.deepEqual(await sent.jsonValue(), [6 << 20]);
+    await choose("host,team,tier");
+    await see("340 in the file");
+    assert.deepEqual((await cluster.call("GET", "/v1/status")).uploads, []);
+  });
+
   it("pages a large table, finds a key, and follows a colleague's edit", async () => {
     await openTable(`key,value\n${Array.from({ length: 2500 }, (_, index) => `k${index},v${index}\n`).join("")}`);
     const keys = () => page.locator("td.key").allTextContents();
@@ -329,13 +380,13 @@ describe("the web page", { timeout: 600_000 }, () => {
     await page.keyboard.type("core");
     await press("Enter");
     await focused("web-1");
-    await press("ArrowDown", "ArrowRight", "Enter", "x", "Escape", "Enter", "a", "Tab", "Enter", "b", "Enter");
+    await press("ArrowDown", "ArrowRight", "Enter", "x", "Escape", "a", "Tab", "Enter", "b", "Enter");
     await see("Saved as version 3");
     assert.equal((await storedRows())[1], "web-2,a,b");
-    await press("z");
+    await press("Control+z");
     await see("Saved as version 4");
 
-    await press("n", "0", "Tab", "1", "Tab", "2", "Enter");
+    await press("Escape", "n", "0", "Tab", "1", "Tab", "2", "Enter");
     await see("Added in version 5");
     await press("Control+End");
     await focused("bronze");
@@ -343,7 +394,7 @@ describe("the web page", { timeout: 600_000 }, () => {
     await see("Deleted in version 6");
     await focused("silver");
     assert.deepEqual(await storedRows(), ["0,1,2", "web-1,core,gold", "web-2,a,silver"]);
-    await press("2");
+    await press("Escape", "2");
     await button("Restore version 5").waitFor();
   });
 });

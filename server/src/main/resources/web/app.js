@@ -1,7 +1,7 @@
 // The page's frame: signs in, then shows the page that the address names.
 
 import { clusterPage } from "./cluster-page.js";
-import { toastError, toasts } from "./dialogs.js";
+import { dropUndo, toastError, toasts } from "./dialogs.js";
 import { button, element, errorNote, fill } from "./dom.js";
 import { showShortcuts } from "./keyboard.js";
 import { tablesPage, tenantsPage } from "./list-pages.js";
@@ -40,6 +40,7 @@ function showTrail([section, tenant = session.grant?.tenant ?? "", table]) {
 
 async function navigate() {
   leaving.abort();
+  dropUndo();
   leaving = new AbortController();
   const { signal } = leaving;
   main.ariaBusy = "true";
@@ -68,7 +69,7 @@ const account = element(
   "actions",
   isAdmin() && element("a", { href: "#/cluster" }, "Cluster"),
   element("span", { className: "muted wide-only", title: `Token ${grant.token}` }, `${grant.access} access`),
-  button("Keys", showShortcuts, { className: "quiet wide-only", ariaKeyShortcuts: "?" }),
+  button("Shortcuts", showShortcuts, { className: "quiet wide-only", ariaKeyShortcuts: "?" }),
   button("Sign out", signOut, { className: "quiet" }),
 );
 fill(document.body, element("header", "bar", trail, account), main, toasts);

@@ -5,12 +5,13 @@ import { brief, cellOf } from "./format.js";
 
 /**
  * @param {RowChange[]} changes
- * @param {HTMLElement[]} labels one for each change
+ * @param {{labels?: HTMLElement[], order?: string[]}} options a label for each change, and the columns that come first
  */
-export function changesTable(changes, labels = changes.map(labelOf)) {
-  const names = new Set(
+export function changesTable(changes, { labels = changes.map(labelOf), order = [] } = {}) {
+  const present = new Set(
     changes.flatMap(({ before, after }) => [...Object.keys(after ?? {}), ...Object.keys(before ?? {})]),
   );
+  const names = new Set([...order.filter((name) => present.has(name)), ...present]);
   const rows = changes.flatMap(({ key, before, after }) =>
     [before, after].flatMap((row) => (row ? [{ key, row }] : [])),
   );
@@ -19,7 +20,7 @@ export function changesTable(changes, labels = changes.map(labelOf)) {
   const lines = changes.map((change, index) =>
     tableRow(
       labels[index],
-      element("strong", {}, brief(change.key)),
+      element(change.after ? "strong" : "del", {}, brief(change.key)),
       ...columns.map((column) => cellChange(change, column)),
     ),
   );

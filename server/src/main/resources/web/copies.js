@@ -33,7 +33,8 @@ export function copiesView(table, signal) {
     const { version: latest = 0, copies = [] } = table.description ?? {};
     if (!sightings.has(latest)) sightings.set(latest, performance.now());
     if (sightings.size > MAX_SIGHTINGS) sightings.delete(sightings.keys().next().value);
-    const items = copies.map(({ node, version }) => {
+    const sorted = copies.toSorted((a, b) => a.node.localeCompare(b.node, "en", { numeric: true }));
+    const items = sorted.map(({ node, version }) => {
       const [tone, text] = stateOf(version, latest);
       return element("li", tone, element("strong", {}, node), " ", element("small", {}, text));
     });

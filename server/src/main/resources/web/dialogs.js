@@ -85,7 +85,7 @@ export function toast(text, undo) {
     "div",
     "toast",
     element("span", {}, text),
-    undo && button("Undo", takeBack, { ariaKeyShortcuts: "z" }),
+    undo && button("Undo", takeBack, { ariaKeyShortcuts: "Control+z" }),
   );
   toasts.querySelector(".toast:not(.bad)")?.remove();
   toasts.append(shown);
@@ -101,4 +101,9 @@ export function toastError(error) {
   const dismiss = button("Dismiss", () => shown.remove(), { ariaKeyShortcuts: "Escape" });
   const shown = element("div", "toast bad", element("span", {}, messageOf(error)), dismiss);
   fill(toasts, shown);
+}
+
+/** An edit can be undone only while its rows are in sight. */
+export function dropUndo() {
+  toasts.querySelector(".toast:not(.bad):has(button)")?.remove();
 }

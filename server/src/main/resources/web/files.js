@@ -34,7 +34,7 @@ export function exportedVersion(file) {
   return /\.v(\d+)(?: ?\(\d+\))?\.csv(?:\.gz)?$/i.exec(file.name)?.[1];
 }
 
-/** @param {File} file */
+/** @param {Blob} file */
 export async function kindOf(file) {
   const start = [...new Uint8Array(await file.slice(0, 4).arrayBuffer())];
   const startsWith = (/** @type {number[]} */ ...magic) => magic.every((byte, index) => start[index] === byte);

@@ -2,6 +2,7 @@
 
 import { button, element, fill } from "./dom.js";
 import { brief, cellOf } from "./format.js";
+import { chordOf } from "./keyboard.js";
 
 const ROWS_PER_JUMP = 10;
 
@@ -47,7 +48,7 @@ export class Grid {
     this.#actions = actions;
     this.#writable = writable;
     this.#body.onkeydown = (event) => this.#onKey(event);
-    this.#body.ondblclick = () => this.#edit();
+    this.#body.ondblclick = (event) => event.target === this.#cell() && this.#edit();
     this.#body.addEventListener("focusin", ({ target }) => {
       const cell = target instanceof Element && target.closest("td");
       if (cell && cell.parentElement instanceof HTMLTableRowElement)
@@ -173,7 +174,10 @@ export class Grid {
 
   /** @param {KeyboardEvent} event */
   #onKey(event) {
-    if (event.target !== this.#cell() || event.altKey) return;
+    if (event.target !== this.#cell()) return;
+    // As in a spreadsheet, typing replaces the cell: the character goes on to the editor.
+    if (this.#writable && /^[^/?[\] ]$/u.test(chordOf(event))) return this.#edit();
+    if (event.altKey) return;
     const far = event.ctrlKey || event.metaKey ? Infinity : 0;
     /** @type {Record<string, (() => unknown) | undefined>} */
     const effects = {
@@ -187,6 +191,7 @@ export class Grid {
       End: () => this.#move(far, Infinity),
       Enter: () => this.#edit(),
       F2: () => this.#edit(),
+      Escape: () => this.#cell()?.blur(),
       Delete: () => this.#remove(this.#row),
       Backspace: () => this.#remove(this.#row),
     };

@@ -30,7 +30,7 @@ const KINDS = {
  * @param {AbortSignal} signal
  */
 export function historyTab(table, signal) {
-  const list = element("div", { tabIndex: -1 }, element("p", "muted", "Loading…"));
+  const list = element("div", { className: "history", tabIndex: -1 }, element("p", "muted", "Loading…"));
   /** @type {(string | null)[]} those of the pages so far, then that of the next */
   let cursors = [null];
   let newest = Infinity;
@@ -132,7 +132,7 @@ async function inspect(table, { version, upload }) {
   const rest = changes.length - shown.length;
   inform(
     `Version ${version}`,
-    changesTable(shown, labels),
+    changesTable(shown, { labels }),
     rest > 0 && element("p", "muted", `And ${count(rest, "more row")}.`),
   );
 }

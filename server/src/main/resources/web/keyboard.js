@@ -8,13 +8,13 @@ const SHORTCUTS = [
   ["↑ ↓ ← →", "Move between cells"],
   ["Home End", "First and last cell of the row; with Ctrl, of the page"],
   ["[ ]", "Previous and next page"],
-  ["Enter", "Edit the cell, then save it"],
+  ["Enter", "Edit the cell, then save it. Or just type over it"],
   ["Tab", "Save the cell and move right"],
   ["Shift+Enter", "Break the line inside a cell"],
-  ["Esc", "Discard the edit"],
-  ["n", "Add a row"],
   ["Delete", "Delete the row"],
-  ["z", "Undo the edit just saved"],
+  ["Ctrl+Z", "Undo the edit just saved"],
+  ["Esc", "Discard the edit, or leave the grid for the keys below"],
+  ["n", "Add a row"],
   ["1 2 3 4", "Rows, History, Upload, Settings"],
   ["e", "Export"],
   ["t", "All tables"],
@@ -28,12 +28,21 @@ export function showShortcuts() {
   inform("Keyboard", element("dl", "shortcuts", ...entries));
 }
 
+/**
+ * A key press as `ariaKeyShortcuts` spells it. Alt counts only with letters and digits, since some layouts need it,
+ * or AltGr, for signs such as brackets.
+ * @param {KeyboardEvent} event
+ */
+export function chordOf({ key, altKey, ctrlKey, metaKey }) {
+  if (metaKey || (ctrlKey && !altKey)) return `Control+${key}`;
+  return altKey && /\w/.test(key) ? `Alt+${key}` : key;
+}
+
 addEventListener("keydown", (event) => {
   const typing = event.target instanceof Element && event.target.closest("input, textarea, select, dialog");
-  // AltGr, which some layouts need for brackets, reads as Ctrl and Alt together.
-  if (typing || event.defaultPrevented || event.metaKey || (event.ctrlKey && !event.altKey)) return;
-  const control = document.querySelector(`[aria-keyshortcuts="${CSS.escape(event.key)}"]`);
-  if (!(control instanceof HTMLElement) || (event.altKey && /\w/.test(event.key))) return;
+  if (typing || event.defaultPrevented) return;
+  const control = document.querySelector(`[aria-keyshortcuts="${CSS.escape(chordOf(event))}"]:not([hidden])`);
+  if (!(control instanceof HTMLElement)) return;
   event.preventDefault();
   if (control instanceof HTMLInputElement) {
     control.focus();

@@ -1,7 +1,7 @@
 // Edits of one row. Each compares the row with what the user saw, then writes on condition that it is still that row,
 // so a colleague's change is never overwritten unseen.
 
-import { hasCode, readTagged } from "./api.js";
+import { hasCode, persist, readTagged } from "./api.js";
 import { changesTable } from "./changes.js";
 import { confirm } from "./dialogs.js";
 import { element } from "./dom.js";
@@ -28,12 +28,11 @@ function rowPath(key) {
  */
 async function onCurrentRow(table, key, attempt) {
   for (let races = 0; races < MAX_RACES; races++) {
-    const found = await readTagged(table.path + rowPath(key), { query: { min_version: table.version } }).catch(
-      (error) => {
-        if (hasCode(error, "row_not_found")) return null;
-        throw error;
-      },
-    );
+    const lookUp = () => readTagged(table.path + rowPath(key), { query: { min_version: table.version } });
+    const found = await persist(lookUp).catch((error) => {
+      if (hasCode(error, "row_not_found")) return null;
+      throw error;
+    });
     try {
       return await attempt(found?.reply.row ?? null, found ? { "If-Match": found.etag } : { "If-None-Match": "*" });
     } catch (error) {

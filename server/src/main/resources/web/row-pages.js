@@ -4,8 +4,11 @@
 import { read } from "./api.js";
 import { cellOf, count, number } from "./format.js";
 
-const PAGE_ROWS = 100;
+const MAX_PAGE_ROWS = 100;
+/** The time to lay a page out grows with its cells, so a wide table gets fewer rows. */
+const MAX_PAGE_CELLS = 5000;
 const SMALL_TABLE_ROWS = 1000;
+const SMALL_TABLE_CELLS = 50_000;
 const collator = new Intl.Collator(undefined, { numeric: true });
 
 /**
@@ -29,6 +32,7 @@ export class RowPages {
   order = null;
 
   #table;
+  #pageRows = MAX_PAGE_ROWS;
   /** @type {RowPage | null} */
   #whole = null;
   /** @type {RowPage | null} */
@@ -59,7 +63,7 @@ export class RowPages {
   reveal(key) {
     this.query = "";
     this.#wantedKey = key;
-    this.#added = [key, ...this.#added].slice(0, PAGE_ROWS);
+    this.#added = [key, ...this.#added].slice(0, this.#pageRows);
   }
 
   /**
@@ -67,7 +71,9 @@ export class RowPages {
    * @returns {Promise<Screen>}
    */
   async load(description) {
-    if (description.rows > SMALL_TABLE_ROWS) {
+    const { rows, columns } = description;
+    this.#pageRows = Math.min(MAX_PAGE_ROWS, Math.ceil(MAX_PAGE_CELLS / columns.length));
+    if (rows > SMALL_TABLE_ROWS || rows * columns.length > SMALL_TABLE_CELLS) {
       this.#whole = null;
     } else if (!this.#whole || this.#whole.version < this.#table.version) {
       this.#whole = await this.#list(null, SMALL_TABLE_ROWS);
@@ -94,9 +100,9 @@ export class RowPages {
       .sort((a, b) => compareCells(cellOf(a, order.column), cellOf(b, order.column)) * (order.descending ? -1 : 1));
     const wanted = matches.findIndex((row) => row[key] === this.#wantedKey);
     this.#wantedKey = null;
-    const lastIndex = Math.max(0, Math.ceil(matches.length / PAGE_ROWS) - 1);
-    this.index = wanted >= 0 ? Math.floor(wanted / PAGE_ROWS) : Math.min(this.index, lastIndex);
-    const shown = matches.slice(this.index * PAGE_ROWS, (this.index + 1) * PAGE_ROWS);
+    const lastIndex = Math.max(0, Math.ceil(matches.length / this.#pageRows) - 1);
+    this.index = wanted >= 0 ? Math.floor(wanted / this.#pageRows) : Math.min(this.index, lastIndex);
+    const shown = matches.slice(this.index * this.#pageRows, (this.index + 1) * this.#pageRows);
     const caption = this.#caption(shown.length, matches.length);
     return { version, key, columns, rows: shown, caption, hasNext: this.index < lastIndex, order };
   }
@@ -124,7 +130,7 @@ export class RowPages {
   async #ofPage(description) {
     if (this.index >= this.#cursors.length) this.index = 0;
     const listedBefore = this.#page !== null;
-    this.#page ??= await this.#list(this.#cursors[this.index], PAGE_ROWS);
+    this.#page ??= await this.#list(this.#cursors[this.index], this.#pageRows);
     let { version, rows } = this.#page;
     const { key, next_cursor: next } = this.#page;
     this.#cursors = [...this.#cursors.slice(0, this.index + 1), next];
@@ -139,7 +145,7 @@ export class RowPages {
       this.turnTo(0);
       return this.#ofPage(description);
     }
-    const caption = `Page ${number(this.index + 1)} of about ${number(Math.ceil(description.rows / PAGE_ROWS))}, unsorted`;
+    const caption = `Page ${number(this.index + 1)} of about ${number(Math.ceil(description.rows / this.#pageRows))}, unsorted`;
     return {
       version,
       key: description.key,
@@ -156,7 +162,7 @@ export class RowPages {
    * @param {number} total
    */
   #caption(shown, total) {
-    const start = this.index * PAGE_ROWS;
+    const start = this.index * this.#pageRows;
     return shown === total ? count(total, "row") : `${number(start + 1)}–${number(start + shown)} of ${number(total)}`;
   }
 }

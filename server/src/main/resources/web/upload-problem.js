@@ -14,11 +14,22 @@ const REMEDIES = [
   ["on_conflict", "rebase", "Keep those edits on top"],
   ["charset", "windows-1252", "Read as Windows-1252"],
   ["charset", "utf-16le", "Read as UTF-16"],
-  ["delimiter", "comma", "Split at commas"],
-  ["delimiter", "semicolon", "Split at semicolons"],
-  ["delimiter", "tab", "Split at tabs"],
-  ["delimiter", "bar", "Split at bars"],
 ];
+const SEPARATORS = { comma: ",", semicolon: ";", tab: "\t", bar: "|" };
+
+/**
+ * The separators worth trying. If the header has just one, detection has already tried it.
+ * @param {File} file
+ * @param {Query} options
+ */
+async function separatorRemedies(file, options) {
+  const header = await lineOf(file, 1).catch(() => undefined);
+  const found = Object.entries(SEPARATORS).filter(([, sign]) => header?.includes(sign) ?? true);
+  if (found.length === 0) return [["delimiter", "comma", "Read as a single column"]];
+  return found.length === 1 && !options.delimiter
+    ? []
+    : found.map(([name]) => ["delimiter", name, `Split at ${name}s`]);
+}
 
 /**
  * @param {unknown} error
@@ -33,7 +44,9 @@ export async function uploadProblem(error, file, options, retryWith) {
   }
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
   const message = messageOf(error);
-  const remedies = REMEDIES.filter(([option, value]) => message.includes(`${option}=`) && options[option] !== value);
+  const remedies = [...REMEDIES, ...(await separatorRemedies(file, options))].filter(
+    ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
+  );
   if (options.base && ["conflict", "invalid_base", "version_expired"].includes(code)) {
     remedies.push(["base", "", "Upload without a base"]);
   }
@@ -42,7 +55,7 @@ export async function uploadProblem(error, file, options, retryWith) {
   return element(
     "div",
     { className: "note bad stack", role: "alert" },
-    element("h2", {}, line ? `Line ${number(line)} can't be read` : "The upload didn't go through"),
+    element("h2", {}, line ? `Line ${number(line)} can't be read` : "The upload stopped"),
     element("p", {}, message),
     line && excerpt ? element("pre", {}, element("span", "muted", `${line}  `), brief(excerpt)) : null,
     buttons.length > 0 && element("div", "actions", ...buttons),

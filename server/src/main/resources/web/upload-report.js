@@ -15,7 +15,7 @@ const FATES = {
 };
 
 /** @param {UploadResult} result */
-export function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten }) {
+function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten }) {
   const items = Object.entries({ rebased, kept, overwritten })
     .filter(([, rows]) => rows > 0)
     .map(([fate, rows]) =>
@@ -24,8 +24,11 @@ export function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritt
   return items.length > 0 && element("ul", { className: "fates", ariaLabel: "Edited rows" }, ...items);
 }
 
-/** @param {Preview} preview */
-export function previewReport(preview) {
+/**
+ * @param {Preview} preview
+ * @param {string[] | undefined} order of the columns
+ */
+export function previewReport(preview, order) {
   const { rows, added, changed, removed, samples } = preview;
   const total = added + changed + removed;
   return [
@@ -39,7 +42,7 @@ export function previewReport(preview) {
     ),
     editCounts(preview),
     total === 0 && element("p", "muted", "No row would change."),
-    samples.length > 0 && changesTable(samples),
+    samples.length > 0 && changesTable(samples, { order }),
     samples.length < total && element("p", "muted", `A sample of the ${count(total, "row")} that would change.`),
   ];
 }
@@ -62,7 +65,7 @@ export function editsReport(table, result) {
       const hadFocus = page.contains(document.activeElement);
       const labels = edits.map(({ kind }) => badge(kind, FATES[kind].tone));
       const turn = (next || cursor) && button(next ? "Next rows" : "Back to the first rows", () => load(next));
-      fill(page, changesTable(edits, labels), turn && element("div", "actions", turn));
+      fill(page, changesTable(edits, { labels }), turn && element("div", "actions", turn));
       if (hadFocus && turn) turn.focus();
     } catch (error) {
       fill(page, errorNote(error));

@@ -5,6 +5,10 @@ import { kindOf } from "./files.js";
 import { bytes, count, duration } from "./format.js";
 import { pause } from "./timing.js";
 
+const PROBED_ABOVE_BYTES = 32 << 20;
+/** Half of it is longer than any row that the server takes. */
+const PROBE_BYTES = 6 << 20;
+
 /**
  * @typedef {"sending" | "building" | "staging"} Step
  * @typedef {(step: Step, detail: string, fraction?: number) => void} OnProgress
@@ -22,6 +26,7 @@ export async function runUpload(table, file, options, onProgress, signal) {
   const kind = await kindOf(file);
   if (kind === "workbook")
     throw new Error("This is a workbook or a zip archive. Save the sheet as CSV, and upload that.");
+  if (kind === "text" && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
   const { upload } = await write("POST", `${table.path}/uploads`, { query: options });
   const path = `${table.path}/uploads/${upload}`;
   const headers = {
@@ -43,10 +48,34 @@ export async function runUpload(table, file, options, onProgress, signal) {
 }
 
 /**
+ * A browser reads no reply until it has sent everything, so a wrong header would show only after gigabytes. This sends
+ * the file's start to a dry run that is never committed, and throws a refusal that the whole file would get too.
+ * @param {import("./table.js").Table} table
+ * @param {File} file
+ * @param {Query} options
+ * @param {AbortSignal} signal
+ */
+async function probe(table, file, options, signal) {
+  const { upload } = await write("POST", `${table.path}/uploads`, { query: { ...options, dry_run: true } });
+  const path = `${table.path}/uploads/${upload}`;
+  try {
+    await send(`${path}/parts/1`, authorization(), file.slice(0, PROBE_BYTES), () => {}, signal);
+  } catch (error) {
+    if (!(error instanceof ApiError)) throw error;
+    // A flaw in the second half may be the cut itself.
+    const wholeLines = (await file.slice(0, PROBE_BYTES / 2).text()).split("\n").length - 1;
+    const { code, line = Infinity } = error.problem;
+    if (code === "schema_mismatch" || code === "unknown_column" || line <= wholeLines) throw error;
+  } finally {
+    await write("DELETE", path);
+  }
+}
+
+/**
  * The browser streams the file from disk. Only XMLHttpRequest tells how far it has got.
  * @param {string} path
  * @param {Record<string, string>} headers
- * @param {File} file
+ * @param {Blob} file
  * @param {OnProgress} onProgress
  * @param {AbortSignal} signal
  */

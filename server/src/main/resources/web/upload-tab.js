@@ -64,7 +64,7 @@ class FileUpload {
   #table;
   #file;
   #options;
-  #settings;
+
   #form;
   #stage = element("section", { className: "stack stage", tabIndex: -1, ariaLabel: "Upload" });
   #outdated = element("p", { className: "note warn", hidden: true });
@@ -79,10 +79,15 @@ class FileUpload {
     this.#table = table;
     this.#file = file;
     this.#options = new UploadOptions(table, file);
-    this.#settings = element("fieldset", {}, this.#options.view);
+
     const title = element("div", {}, element("h2", {}, file.name), element("small", {}, bytes(file.size)));
     const another = button("Choose another", chooseAnother);
-    this.#form = form(() => this.#preview(), "card stack", element("div", "heading", title, another), this.#settings);
+    this.#form = form(
+      () => this.#preview(),
+      "card stack",
+      element("div", "heading", title, another),
+      this.#options.view,
+    );
     this.#form.oninput = () => this.#offer();
     this.view = element("div", "upload", this.#form, this.#stage);
   }
@@ -124,7 +129,7 @@ class FileUpload {
       this.#stage,
       element("div", "heading", element("h2", {}, "What will change"), actions),
       this.#outdated,
-      ...previewReport(preview),
+      ...previewReport(preview, this.#table.description?.columns),
     );
   }
 
@@ -135,12 +140,11 @@ class FileUpload {
     if (!result) return;
     table.saw(result.version);
     table.refresh();
-    this.#settings.disabled = true;
+    this.#options.view.hidden = true;
     const summary = `Uploaded ${count(result.rows, "row")} as version ${result.version}`;
     const undo = button("Undo this upload", async () => {
-      if (await undoUpload(table, result.upload, result.version)) location.assign(table.link("rows"));
-      else return;
-      this.#settings.disabled = false;
+      if (!(await undoUpload(table, result.upload, result.version))) return;
+      this.#options.view.hidden = false;
       this.#offer(element("p", "note", "The upload was undone."));
     });
     const actions = element(
