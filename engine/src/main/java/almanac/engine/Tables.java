@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
-import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Edit;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Request;
@@ -19,12 +18,12 @@ import almanac.format.Schema;
 import almanac.format.Slice;
 import almanac.format.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -83,26 +82,14 @@ public final class Tables {
     }
 
     /** A null leaves that setting as it is. */
-    public Placement configure(TableName name, @Nullable Integer copies, @Nullable Boolean overwriteEdits) {
+    public Placement configure(
+            TableName name, Caller caller, @Nullable Integer copies, @Nullable Boolean overwriteEdits) {
         if (copies != null && (copies < 1 || copies > MAX_COPIES)) {
             throw ErrorCode.INVALID_REQUEST.because("A table has 1 to " + MAX_COPIES + " copies.");
         }
-        node.catalog().update(transaction -> {
-            Versioned<Placement> record = node.catalog().read(Placement.FAMILY, name.toString());
-            Pointer pointer = node.pointer(name).value();
-            Placement was = record.value();
-            if (was == null || pointer == null || !pointer.exists()) {
-                throw name.notFound();
-            }
-            Placement next = new Placement(
-                            Objects.requireNonNullElse(copies, was.copies()),
-                            Objects.requireNonNullElse(overwriteEdits, was.overwriteEdits()),
-                            was.holders())
-                    .on(node.members(), node.catalog(), name);
-            if (!next.equals(was)) {
-                transaction.replace(record, next);
-            }
-        });
+        Request request = Request.of(caller, new Content("configure", Arrays.asList(copies, overwriteEdits)));
+        writes.commit(name, new Operation.Configure(request, copies, overwriteEdits));
+        node.catalog().sync();
         return node.placement(name);
     }
 

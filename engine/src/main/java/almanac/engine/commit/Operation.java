@@ -20,6 +20,12 @@ public sealed interface Operation {
 
     record DropTable(Request request) implements Operation {}
 
+    /** Changes the table's settings, and not its version. A null leaves that setting as it is. */
+    record Configure(
+            Request request,
+            @Nullable Integer copies,
+            @Nullable Boolean overwriteEdits) implements Operation {}
+
     /** Only binds the request's key, for a write that is idempotent by itself. */
     record BindKey(Request request) implements Operation {}
 

@@ -27,6 +27,7 @@ import almanac.format.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -50,6 +51,7 @@ final class TableOperations {
         return switch (operation) {
             case Operation.CreateTable(Request request, Schema schema) -> once(request, () -> create(request, schema));
             case Operation.DropTable(Request request) -> once(request, () -> drop(request));
+            case Operation.Configure configure -> once(configure.request(), () -> configure(configure));
             case Operation.BindKey(Request request) -> once(request, () -> new Outcome.Committed(table.version()));
             case Operation.OpenUpload(Upload upload) -> open(upload);
             case Operation.CommitUpload commit -> end(commit.upload(), commit.guards(), () -> commit(commit));
@@ -86,6 +88,19 @@ final class TableOperations {
         node.catalog().awaitRevision(draft.generation());
         draft.transaction().replace(placement(), null);
         return new Outcome.Committed(draft.table().version());
+    }
+
+    private Outcome configure(Operation.Configure configure) {
+        if (!table.exists()) {
+            throw draft.name().notFound();
+        }
+        Placement was = Objects.requireNonNullElse(placement().value(), Placement.DEFAULT);
+        Placement next = new Placement(
+                Objects.requireNonNullElse(configure.copies(), was.copies()),
+                Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
+                was.holders());
+        draft.transaction().replace(placement(), next.on(node.members(), node.catalog(), draft.name()));
+        return new Outcome.Committed(table.version());
     }
 
     private Outcome open(Upload asked) {

@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.commit.Edit;
 import java.util.ArrayList;
@@ -42,10 +43,11 @@ final class Editor {
     private void configure(Ledger ledger) {
         int copies = dice.oneOf(1, 2, 3, 3, 5);
         boolean overwrite = dice.chance(0.2);
+        Caller caller = new Caller("admin", work.uniqueKey());
         work.client.once(
                 "configure",
                 work.cluster.machines,
-                engine -> engine.tables().configure(ledger.name, copies, overwrite),
+                engine -> engine.tables().configure(ledger.name, caller, copies, overwrite),
                 work.readers.notFoundOnlyIfAbsent(ledger));
     }
 

@@ -62,12 +62,13 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> configure(Exchange exchange) {
         TableName table = exchange.table();
+        Caller caller = exchange.caller();
         return exchange.withFields(List.of("copies", "overwrite_edits"), body -> {
             Long wanted = body.number("copies");
             Integer copies = wanted == null ? null : Math.clamp(wanted, 0, Integer.MAX_VALUE);
             Boolean overwriteEdits = body.flag("overwrite_edits");
             return exchange.run(
-                    () -> engine.tables().configure(table, copies, overwriteEdits),
+                    () -> engine.tables().configure(table, caller, copies, overwriteEdits),
                     placement -> Reply.json(settings(placement)));
         });
     }
