@@ -37,10 +37,12 @@ export async function startCluster() {
   const dir = mkdtempSync(join(tmpdir(), "almanac-web-"));
   const file = join(dir, "cluster.json");
   const roles = "127.0.0.1=pointer,store,commit,build,serve";
-  execFileSync(ALMANAC, ["cluster", "init", "--dir", dir, "--port", `${await freePorts()}`, roles]);
+  execFileSync(ALMANAC, ["cluster", "init", "--dir", dir, "--port", `${await freePorts()}`, roles], { stdio: "pipe" });
   const [{ id, url }] = JSON.parse(readFileSync(file, "utf8")).nodes;
   execFileSync(ALMANAC, ["cluster", "format", "--cluster", file, "--id", id]);
-  const node = spawn(ALMANAC, ["node", "--cluster", file, "--id", id], { stdio: ["ignore", "ignore", "pipe"] });
+  // In so short a life, the optimising compiler would only take the cores from the browser.
+  const env = { ...process.env, JAVA_TOOL_OPTIONS: "-XX:TieredStopAtLevel=1" };
+  const node = spawn(ALMANAC, ["node", "--cluster", file, "--id", id], { env, stdio: ["ignore", "ignore", "pipe"] });
   let log = "";
   node.stderr.on("data", (text) => {
     log += text;

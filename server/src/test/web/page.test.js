@@ -47,10 +47,23 @@ async function signIn(token) {
   await press("Enter");
 }
 
+/**
+ * Goes to an address as the holder of a token. Loading the page takes most of a test's time, so a session is reused.
+ * @param {string} hash
+ * @param {string} token
+ */
+async function visit(hash, token) {
+  await page.goto(`${cluster.url}/${hash}`);
+  if ((await page.evaluate(() => sessionStorage.getItem("almanac.token"))) === token) return;
+  await page.evaluate(() => sessionStorage.clear());
+  await page.reload();
+  await signIn(token);
+}
+
 async function openTable(csv = HOSTS, token = writeToken) {
   await cluster.call("POST", `${table}/replace`, csv);
-  await page.goto(`${cluster.url}/#/tenants/acme/${name}`);
-  await signIn(token);
+  await visit(`#/tenants/acme/${name}`, token);
+  await page.getByRole("heading", { name, exact: true }).waitFor();
   await page.getByRole("gridcell").first().waitFor();
 }
 
@@ -123,8 +136,9 @@ describe("the web page", { timeout: 600_000 }, () => {
 
   afterEach(async () => {
     await page.unrouteAll({ behavior: "wait" });
-    await page.evaluate(() => sessionStorage.clear());
-    await page.goto("about:blank");
+    await page.locator(".toast, dialog").evaluateAll((leftovers) => {
+      for (const leftover of leftovers) leftover.remove();
+    });
     assert.deepEqual(faults, []);
   });
 
@@ -152,8 +166,7 @@ describe("the web page", { timeout: 600_000 }, () => {
   });
 
   it("lets the admin see the cluster, and make a tenant and an empty table", async () => {
-    await page.goto(cluster.url);
-    await signIn(cluster.adminToken);
+    await visit("#/", cluster.adminToken);
     await page.getByRole("link", { name: "acme" }).waitFor();
     await tab("Cluster");
     await see("1 of 1 nodes ready");
@@ -317,8 +330,7 @@ describe("the web page", { timeout: 600_000 }, () => {
   });
 
   it("makes a table from a file, showing the line of a flaw and the option that settles it", async () => {
-    await page.goto(cluster.url);
-    await signIn(writeToken);
+    await visit("#/", writeToken);
     await button("New table").waitFor();
     await dropFile(`${name}.csv`, Buffer.from("city;note\nOslo;ok\nMalmö;first\nMalmö;last\n", "latin1"));
     await button("Continue").click();
