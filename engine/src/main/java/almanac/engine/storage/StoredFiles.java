@@ -102,7 +102,8 @@ public final class StoredFiles {
     /** A segment is saved before its packs are deleted, so looking in this order can't miss both. */
     private CompletableFuture<byte[]> packed(Address.Packed at, int offset, int length, Lane lane) {
         Supplier<CompletableFuture<byte[]>> fromSegment =
-                () -> store.get(ObjectNames.segment(at.claim()), (long) at.pack() + offset, length, lane);
+                () -> store.get(ObjectNames.segment(at.claim()), (long) at.pack() + offset, length, lane)
+                        .thenApply(bytes -> unlessGap(at, bytes));
         if (folded.contains(at.claim())) {
             return fromSegment.get();
         }
@@ -117,6 +118,19 @@ public final class StoredFiles {
                     }
                     return bytes;
                 }));
+    }
+
+    /**
+     * A pack that comes back after its segment was swept is folded into a new one, with zeros for all the others. No
+     * range that is ever read of a file is all zeros.
+     */
+    private static byte[] unlessGap(Address.Packed at, byte[] bytes) {
+        for (byte next : bytes) {
+            if (next != 0) {
+                return bytes;
+            }
+        }
+        throw new MissingObjectException(ObjectNames.pack(at.claim(), at.pack()));
     }
 
     private void noteFolded(long claim) {

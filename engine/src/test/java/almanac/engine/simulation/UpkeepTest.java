@@ -6,10 +6,17 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.commit.Edit;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import almanac.format.FileRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -153,6 +160,17 @@ class UpkeepTest {
                 assertThat(scene.ledger.now().rows()).hasSize(120);
             });
         }
+    }
+
+    @Test
+    void gapInASegmentReadsAsMissingAndNotAsZeros() {
+        Scene.small(scene -> {
+            Node node = scene.front.engine.node();
+            FileRef swept = new FileRef(new Address.Packed(1000, 0, 10), 50, 0, 1);
+            scene.outside.await(node.store().put(ObjectNames.segment(1000), new byte[100], ObjectStore.Lane.BULK));
+            assertThatThrownBy(() -> scene.outside.await(node.files().range(swept, 8, 8, ObjectStore.Lane.PROMPT)))
+                    .isInstanceOf(MissingObjectException.class);
+        });
     }
 
     private static void raceMerge(Consumer<Scene> rival, String row) {
