@@ -9,6 +9,7 @@ where the bug first showed; any change to the engine shifts what a seed does, so
 | **Runs had no bound.** While merges failed, all that wasn't an edit went past the limit of 48, and so did a whole batch behind one edit that had waited 5 s, or on a committer that had not loaded the table | 65 runs of outcomes, in 5 of the first 2,400 seeds (203 was the first) | Only upkeep and the ends of open uploads overtake. A write that has waited too long fails alone. The table is loaded before the check | `writersWaitWhileMergesAreBehindAndThenGoOn` |
 | **Merges stuck to a builder that couldn't do them**, such as one that answers pings but is cut off from the store. With a real bound on runs, that stops the table's writes | Merges failing on one builder for seconds on end, in the trace of seed 203 | A failed merge sends the next to another builder | `mergesMoveOnFromABuilderThatCannotReachTheStore` |
 | **A builder took its own resent swap for a lost race**, and began again half a second later with a new epoch. The cleaner skipped its round for the same reason | An accepted upload never ended when every swap was resent. Occasional resends only delay it, so no seed failed | Both read the record after a conflict | `swapThatConflictsWithItselfIsASuccess` |
+| **A late reader got zeros.** A pack that came back after its segment was swept was folded into a new segment, with gaps for the other packs. Whole files then failed their checksum; a ranged read would have seen an empty bucket. Only expired data is affected | Seed 33837 and four others | A range of a segment that is all zeros counts as missing | `gapInASegmentReadsAsMissingAndNotAsZeros` |
 | **422 for the same request.** One try of a broken file was refused unparsed, with its digest; its twin failed in parsing, had no digest, and so looked like another file | Seed 15475, once in about 17,000 | A file without a digest differs only from one that was accepted | `brokenFileThatIsSentTwiceIsNotTakenForAnotherRequest` |
 | **A dry run counted equal rows as changed** if the table was made while the file arrived, with its columns in another order | Seed 1199 | Cells are compared by name | `dryRunSeesNoChangeInColumnsThatOnlyStandInAnotherOrder` |
 | **A late call was logged as a bug** and answered with 500, when the cleaner had taken the file that it asked a copy to stage | Seed 7 | It is answered as unavailable | `callToStageAFileThatIsGoneIsNoInternalError` |
