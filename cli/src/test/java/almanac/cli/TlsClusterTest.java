@@ -48,13 +48,12 @@ class TlsClusterTest {
         LocalCluster cluster = LocalCluster.open(home.resolve("data"));
         ClusterConfig config = cluster.config();
         config.nodes().forEach(node -> PointerService.format(config, node));
-        Files.delete(TlsFiles.of(config, "127.0.0.1").certificate());
-        cli.ok("cluster certify --dir data");
         try {
             cluster.up();
             SSLContext trust = Authorities.in(TlsFiles.authoritiesOf(config));
             URI serving = config.nodes().getFirst().url();
             uploadEditAndLookUp(cli, connect(serving, config, trust));
+            Installation.Running backup = cli.start("backup --dir data backups");
             for (NodeConfig node : config.nodes()) {
                 for (int port : portsOf(node)) {
                     try (SSLSocket socket = (SSLSocket) trust.getSocketFactory().createSocket(node.host(), port)) {
@@ -64,16 +63,21 @@ class TlsClusterTest {
                 }
             }
 
-            cli.ok("backup --dir data backups");
-            cli.ok("status --token-file data/admin.token --ca-file data/tls/ca.pem --url " + serving);
-            assertThat(cli.run("status --token-file data/admin.token --url " + serving)
-                            .expect(Exit.UNAVAILABLE)
-                            .err())
-                    .contains("is not trusted", "--ca-file");
+            Path certificate = TlsFiles.of(config, "127.0.0.1").certificate();
+            Files.delete(certificate);
+            Installation.Running renewal = cli.start("cluster certify --dir data");
+            String remote = "tenant limits acme --token-file data/admin.token --url " + serving;
+            Installation.Running trusting = cli.start(remote + " --ca-file data/tls/ca.pem --set tables=77");
+            Installation.Running untrusting = cli.start(remote);
+            assertThat(trusting.finish().expect(Exit.OK).out()).containsPattern("tables +77 +tenant +1");
+            assertThat(untrusting.finish().expect(Exit.UNAVAILABLE).err()).contains("is not trusted", "--ca-file");
             URI otherName = URI.create("https://localhost:" + serving.getPort());
             assertThatThrownBy(connect(otherName, config, trust)::status)
                     .isInstanceOf(UnavailableException.class)
                     .hasMessageContaining("is not trusted");
+            renewal.finish().expect(Exit.OK);
+            assertThat(certificate).exists();
+            backup.finish().expect(Exit.OK);
         } finally {
             cluster.retire();
         }

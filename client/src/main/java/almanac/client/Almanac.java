@@ -118,6 +118,18 @@ public final class Almanac {
         return transport.json(Call.write("PUT", Call.tenantPath(tenant)));
     }
 
+    /** A tenant's limits, and what it uses. */
+    public JsonNode limits(String tenant) {
+        return transport.json(Call.get(Call.tenantPath(tenant)));
+    }
+
+    /** Each value is a number, or "default" for the cluster's. Needs the admin token. */
+    public JsonNode setLimits(String tenant, Map<String, ?> changes) {
+        // Sent to one node at a time, so that no second attempt lands after a later change.
+        return transport.json(
+                Call.write("PATCH", Call.tenantPath(tenant)).json(changes).lengthy());
+    }
+
     public Token createToken(String tenant, Token.Access access) {
         return createTokenAt(Call.tenantPath(tenant), access);
     }

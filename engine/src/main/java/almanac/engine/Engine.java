@@ -7,6 +7,9 @@ import almanac.engine.history.History;
 import almanac.engine.history.Reads;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.RowSorter;
+import almanac.engine.quota.Quotas;
+import almanac.engine.quota.Rates;
+import almanac.engine.quota.TenantLimits;
 import almanac.engine.serve.Copies;
 import almanac.engine.serve.Lookups;
 import almanac.engine.upkeep.Balancer;
@@ -29,6 +32,8 @@ public final class Engine {
 
     private final Node node;
     private final Tenants tenants;
+    private final TenantLimits limits;
+    private final Quotas quotas;
     private final Tables tables;
     private final Reads reads;
     private final Lookups lookups;
@@ -44,14 +49,17 @@ public final class Engine {
         Writes writes = new Writes(node);
         History history = new History(node);
         tenants = new Tenants(node, adminToken);
-        tables = new Tables(node, writes, history);
+        limits = new TenantLimits(node);
+        quotas = new Quotas(node, limits);
+        Rates rates = new Rates(node, tenants, limits);
+        tables = new Tables(node, writes, history, rates, quotas);
         reads = new Reads(node, history);
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
         committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history) : null;
         copies = disk == null ? null : new Copies(node, disk);
-        lookups = new Lookups(node, copies);
-        UploadLog log = new UploadLog(node, writes);
+        lookups = new Lookups(node, copies, rates);
+        UploadLog log = new UploadLog(node, writes, quotas);
         builder = sorter == null
                 ? null
                 : new Builder(
@@ -107,6 +115,14 @@ public final class Engine {
 
     public Tenants tenants() {
         return tenants;
+    }
+
+    public TenantLimits limits() {
+        return limits;
+    }
+
+    public Quotas quotas() {
+        return quotas;
     }
 
     public Tables tables() {

@@ -1,11 +1,15 @@
 package almanac.engine;
 
+import almanac.engine.quota.Limit;
+import java.util.Map;
+
 /**
  * What an operator may set for a cluster.
  *
  * @param seed seeds the hash of new tables' keys; the same on all nodes, and unknown to tenants
  * @param pastUploads how many uploads before the current one the history keeps
  * @param cacheBytes for small files and filters, on each node
+ * @param tenantLimits the defaults for all tenants; one that is left out has its standard value
  */
 public record Settings(
         long seed,
@@ -14,7 +18,20 @@ public record Settings(
         long uploadIdleMillis,
         int pastUploads,
         long cacheBytes,
-        Sizes sizes) {
+        Sizes sizes,
+        Map<Limit, Long> tenantLimits) {
+
+    /** With the standard limits. */
+    public Settings(
+            long seed,
+            long historyMillis,
+            long idempotencyMillis,
+            long uploadIdleMillis,
+            int pastUploads,
+            long cacheBytes,
+            Sizes sizes) {
+        this(seed, historyMillis, idempotencyMillis, uploadIdleMillis, pastUploads, cacheBytes, sizes, Map.of());
+    }
 
     /**
      * Thresholds that the simulation shrinks, so that tiny tables take the paths of large ones.

@@ -10,6 +10,9 @@ import almanac.engine.commit.Request;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.quota.Quotas;
+import almanac.engine.quota.Rates;
+import almanac.engine.quota.Shares;
 import almanac.engine.serve.Census;
 import almanac.engine.serve.Lookups;
 import almanac.format.Layer;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes, edits, describes and drops tables. For tasks only. */
 public final class Tables {
     private static final long ASK_MILLIS = 1000;
+    private static final int MAX_EDITS_IN_FLIGHT = 40_000;
     private static final int MAX_COPIES = 1000;
 
     /** {@code version} is null if the node didn't answer, and 0 if it is still loading. */
@@ -53,15 +57,21 @@ public final class Tables {
     private final Node node;
     private final Writes writes;
     private final History history;
+    private final Rates rates;
+    private final Quotas quotas;
+    private final Shares inFlight = new Shares(MAX_EDITS_IN_FLIGHT);
 
-    Tables(Node node, Writes writes, History history) {
+    Tables(Node node, Writes writes, History history, Rates rates, Quotas quotas) {
         this.node = node;
         this.writes = writes;
         this.history = history;
+        this.rates = rates;
+        this.quotas = quotas;
     }
 
     public long create(TableName name, Caller caller, String key, List<String> columns) {
         Schema schema = schemaOf(key, columns);
+        quotas.admitTable(name);
         return writes.commit(
                 name, new Operation.CreateTable(Request.of(caller, new Content("create", schema)), schema));
     }
@@ -78,7 +88,13 @@ public final class Tables {
         if (edits.size() > Limits.EDITS_PER_BATCH) {
             throw ErrorCode.TOO_LARGE.because("A batch has at most " + Limits.EDITS_PER_BATCH + " edits.");
         }
-        return writes.commit(name, new Operation.EditRows(Request.of(caller, new Content("edit", edits)), edits));
+        if (!inFlight.hasRoomFor(name.tenant())) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because(
+                    "Too many of this tenant's edits are waiting on node " + node.id() + ". Slow down and try again.");
+        }
+        rates.chargeEdits(name.tenant(), edits.size());
+        Operation operation = new Operation.EditRows(Request.of(caller, new Content("edit", edits)), edits);
+        return inFlight.holding(name.tenant(), 1, () -> writes.commit(name, operation));
     }
 
     /** A null leaves that setting as it is. */

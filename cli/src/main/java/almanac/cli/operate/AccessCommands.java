@@ -17,9 +17,9 @@ public final class AccessCommands {
 
     @Command(
             name = "tenant",
-            description = "Make a tenant.",
-            subcommands = CreateTenant.class,
-            footer = "  almanac tenant create acme")
+            description = "Make a tenant, or see and change its limits.",
+            subcommands = {CreateTenant.class, LimitsCommand.class},
+            footer = {"  almanac tenant create acme", "  almanac tenant limits acme"})
     public static final class Tenants {}
 
     @Command(

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 /** One cluster of real processes for all of this package's tests. Each test works in a tenant of its own. */
 final class SharedCluster implements AutoCloseable {
     static final int STALL_SECONDS = 4;
+    static final int TABLES = 5000;
 
     final LocalCluster nodes;
 
@@ -38,7 +39,8 @@ final class SharedCluster implements AutoCloseable {
     }
 
     private SharedCluster() {
-        Map<String, String> settings = Map.of("stall_seconds", Integer.toString(STALL_SECONDS));
+        Map<String, String> settings =
+                Map.of("stall_seconds", Integer.toString(STALL_SECONDS), "tenant_tables", Integer.toString(TABLES));
         try {
             nodes = LocalCluster.create(
                     Files.createTempDirectory("almanac-api").resolve("cluster"),

@@ -87,6 +87,11 @@ public final class Tenants {
         return Page.of(names, limit, name -> name);
     }
 
+    /** Whether the mirror has the tenant; any thread. */
+    public boolean isKnown(String tenant) {
+        return node.catalog().has(Tenant.FAMILY.key(tenant));
+    }
+
     public void require(String tenant) {
         if (node.catalog().get(Tenant.FAMILY, tenant) == null) {
             node.catalog().sync();

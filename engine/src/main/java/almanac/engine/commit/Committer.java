@@ -4,6 +4,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.history.History;
+import almanac.engine.quota.Shares;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -18,7 +19,7 @@ public final class Committer {
     private final Packs packs;
     private final History history;
     private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
-    private long waitingBytes;
+    private final Shares waitingBytes = new Shares(MAX_WAITING_BYTES);
 
     public Committer(Node node, History history) {
         this.node = node;
@@ -41,20 +42,17 @@ public final class Committer {
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
-        if (waitingBytes > MAX_WAITING_BYTES) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many writes are waiting. Slow down and try again.");
+        String tenant = write.table().tenant();
+        Waiting waiting = Waiting.of(write, node.nowMillis());
+        if (!waitingBytes.hasRoomFor(tenant) && !waiting.mayOvertake()) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because(
+                    "Too many of this tenant's writes are waiting. Slow down and try again.");
         }
         TableWriter writer =
                 writers.computeIfAbsent(write.table(), table -> new TableWriter(node, packs, history, table));
-        Waiting waiting = Waiting.of(write, node.nowMillis());
         writer.add(waiting);
         forgetIdleWriter();
-        waitingBytes += waiting.bytes();
-        try {
-            return node.await(waiting.outcome());
-        } finally {
-            waitingBytes -= waiting.bytes();
-        }
+        return waitingBytes.holding(tenant, waiting.bytes(), () -> node.await(waiting.outcome()));
     }
 
     private void forgetIdleWriter() {

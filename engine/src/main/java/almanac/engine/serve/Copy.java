@@ -26,6 +26,9 @@ final class Copy {
     /** Counted without a lock by any thread, and so only roughly. */
     int keysLookedUp;
 
+    /** Keys that the tenant has paid for ahead. A lost update only lets a few more through. */
+    int prepaidKeys;
+
     long generation;
 
     @Nullable

@@ -8,6 +8,8 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.cluster.Call;
+import almanac.engine.quota.Rates;
+import almanac.engine.quota.Shares;
 import almanac.format.Keys;
 import almanac.format.Rows;
 import almanac.format.TableView;
@@ -33,20 +35,27 @@ public final class Lookups {
 
     private final Node node;
     private final @Nullable Copies copies;
-    private int waiting;
+    private final Rates rates;
+    private final Shares waiting = new Shares(MAX_WAITING);
 
     /** {@code copies} is null on a node that doesn't serve. */
-    public Lookups(Node node, @Nullable Copies copies) {
+    public Lookups(Node node, @Nullable Copies copies, Rates rates) {
         this.node = node;
         this.copies = copies;
+        this.rates = rates;
     }
 
     public void start() {
-        node.calls().answer(Lookup.class, lookup -> bounded(() -> fromOwnCopy(lookup, lookup.waitMillis())));
+        node.calls().answer(Lookup.class, lookup -> bounded(lookup, () -> fromOwnCopy(lookup, lookup.waitMillis())));
     }
 
     /** The fast path: any thread, no lock. Null means that {@link #lookup} must do it. */
     public @Nullable Answer tryHere(TableName table, Keys keys, long minVersion) {
+        return read(table, keys, minVersion, /* charged= */ false);
+    }
+
+    /** A lookup is charged once, on the node that the client asked. */
+    private @Nullable Answer read(TableName table, Keys keys, long minVersion, boolean charged) {
         Copy copy = copies == null ? null : copies.get(table);
         if (copy == null) {
             return null;
@@ -55,6 +64,10 @@ public final class Lookups {
         TableView view = copy.view;
         if (view == null || view.version() < minVersion) {
             return null;
+        }
+        if (!charged) {
+            int left = copy.prepaidKeys - keys.count();
+            copy.prepaidKeys = left >= 0 ? left : rates.prepayKeys(table.tenant(), -left);
         }
         Rows rows;
         try {
@@ -73,7 +86,8 @@ public final class Lookups {
 
     /** Waits and forwards as needed. Tasks only. */
     public Answer lookup(Lookup lookup) {
-        return bounded(() -> {
+        rates.chargeKeys(lookup.table().tenant(), lookup.keys().count());
+        return bounded(lookup, () -> {
             long deadline = node.nowMillis() + Math.min(lookup.waitMillis(), MAX_WAIT_MILLIS);
             requireTable(lookup.table());
             List<String> holders = holdersInOrder(lookup.table());
@@ -128,13 +142,13 @@ public final class Lookups {
     }
 
     private Answer fromOwnCopy(Lookup lookup, long waitMillis) {
-        Answer answer = tryHere(lookup.table(), lookup.keys(), lookup.minVersion());
+        Answer answer = read(lookup.table(), lookup.keys(), lookup.minVersion(), /* charged= */ true);
         if (answer != null) {
             return answer;
         }
         Copy copy = copies == null ? null : copies.await(lookup.table(), lookup.minVersion(), waitMillis);
         TableView view = copy == null ? null : copy.view;
-        answer = tryHere(lookup.table(), lookup.keys(), lookup.minVersion());
+        answer = read(lookup.table(), lookup.keys(), lookup.minVersion(), /* charged= */ true);
         if (answer != null) {
             return answer;
         }
@@ -148,16 +162,12 @@ public final class Lookups {
                 .with("copy", node.id());
     }
 
-    private Answer bounded(Supplier<Answer> work) {
-        if (waiting >= MAX_WAITING) {
+    private Answer bounded(Lookup lookup, Supplier<Answer> work) {
+        String tenant = lookup.table().tenant();
+        if (!waiting.hasRoomFor(tenant)) {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
-                    "Too many lookups are waiting on node " + node.id() + ". Try again.");
+                    "Too many of this tenant's lookups are waiting on node " + node.id() + ". Try again.");
         }
-        waiting++;
-        try {
-            return work.get();
-        } finally {
-            waiting--;
-        }
+        return waiting.holding(tenant, 1, work);
     }
 }

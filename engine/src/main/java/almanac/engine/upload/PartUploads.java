@@ -50,8 +50,8 @@ public final class PartUploads {
     }
 
     public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
-        Intake.checkRoom(node);
         Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
+        log.checkRoom(table);
         if (node.catalog().stream(Upload.FAMILY, "", "")
                         .filter(open -> open.get().table().equals(table))
                         .count()
@@ -71,11 +71,15 @@ public final class PartUploads {
         if (number < 1 || number > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
         }
+        return log.inSlot(table, () -> savePart(table, id, number, body, gzip));
+    }
+
+    private long savePart(TableName table, long id, int number, Body body, boolean gzip) {
         node.catalog().sync();
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
         Table current = checkedTable(record);
-        Intake.checkRoom(node);
+        log.checkRoom(table);
         SavedBody saved = new SavedBody(node, body, id);
         try (RowSorter.Source source =
                 node.await(sorter.open(saved, upload.options().dialect(gzip), number))) {

@@ -57,12 +57,16 @@ final class Resumer {
         spills.dropUnless(id -> node.catalog().get(Upload.FAMILY, Ids.text(id)) != null);
         for (Versioned<Upload> record : node.catalog().list(Upload.FAMILY, "")) {
             long id = record.get().id();
-            if (isDue(record.get()) && active.add(id)) {
+            String tenant = record.get().table().tenant();
+            // An accepted commit can't be refused for want of a slot, so it waits for one.
+            if (isDue(record.get()) && log.slots().hasRoomFor(tenant) && active.add(id)) {
+                log.slots().take(tenant, 1);
                 node.scheduler().start("upload", () -> {
                     if (!Tasks.attempt("upload", () -> takeOn(record))) {
                         node.scheduler().sleep(1000);
                     }
                     active.remove(id);
+                    log.slots().giveBack(tenant, 1);
                 });
             }
         }

@@ -15,6 +15,8 @@ import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.history.Scans;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.quota.Quotas;
+import almanac.engine.quota.Shares;
 import almanac.format.Fate;
 import almanac.format.Key;
 import almanac.format.KeyHash;
@@ -26,22 +28,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens uploads, and tells what became of them. */
 public final class UploadLog {
-    private static final int MAX_OPEN_PER_NODE = 1024;
+    private static final int MAX_RUNNING = 1024;
 
     /** An edited row of an upload's report. */
     public record ReportedRow(String key, Schema schema, Fate fate) {}
 
     private final Node node;
     private final Writes writes;
+    private final Quotas quotas;
+    /** Files and parts on their way in, and uploads being built. */
+    private final Shares slots = new Shares(MAX_RUNNING);
+
     private final Map<Long, UploadWorkflow> running = new HashMap<>();
 
-    public UploadLog(Node node, Writes writes) {
+    public UploadLog(Node node, Writes writes, Quotas quotas) {
         this.node = node;
         this.writes = writes;
+        this.quotas = quotas;
     }
 
     public UploadStatus status(TableName table, long id) {
@@ -103,10 +111,26 @@ public final class UploadLog {
         return running.size();
     }
 
-    Upload draft(TableName table, Upload.Kind kind, Request request, UploadOptions options) {
-        if (running.size() >= MAX_OPEN_PER_NODE) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many uploads are running. Try again shortly.");
+    Shares slots() {
+        return slots;
+    }
+
+    <T> T inSlot(TableName table, Supplier<T> work) {
+        if (!slots.hasRoomFor(table.tenant())) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because(
+                    "Too many of this tenant's uploads are running. Try again shortly.");
         }
+        return slots.holding(table.tenant(), 1, work);
+    }
+
+    /** Refuses a file before it is read, if the disks or the tenant's quotas have no room at all. */
+    void checkRoom(TableName table) {
+        Intake.checkRoom(node);
+        quotas.admitTable(table);
+        quotas.roomFor(table);
+    }
+
+    Upload draft(TableName table, Upload.Kind kind, Request request, UploadOptions options) {
         // The table's default may have changed a moment ago, and decides whether edits are lost.
         if (options.base() == null && options.overwriteEdits() == null) {
             node.catalog().sync();
@@ -139,7 +163,7 @@ public final class UploadLog {
     }
 
     <T> T run(Versioned<Upload> record, Function<UploadWorkflow, T> attempt) {
-        UploadWorkflow workflow = new UploadWorkflow(node, writes, record);
+        UploadWorkflow workflow = new UploadWorkflow(node, writes, quotas, record);
         running.put(record.get().id(), workflow);
         try {
             return attempt.apply(workflow);

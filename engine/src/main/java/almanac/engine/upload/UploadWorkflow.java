@@ -14,6 +14,7 @@ import almanac.engine.commit.Writes;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.RowSorter;
+import almanac.engine.quota.Quotas;
 import almanac.engine.serve.Staging;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.task.Tasks;
@@ -48,6 +49,7 @@ final class UploadWorkflow {
 
     private final Node node;
     private final Writes writes;
+    private final Quotas quotas;
     private final ObjectWriter objects;
     private final Staging staging;
     private Upload upload;
@@ -55,10 +57,12 @@ final class UploadWorkflow {
     private @Nullable String digest;
     private int files;
     private int filesDone;
+    private long roomBytes;
 
-    UploadWorkflow(Node node, Writes writes, Versioned<Upload> record) {
+    UploadWorkflow(Node node, Writes writes, Quotas quotas, Versioned<Upload> record) {
         this.node = node;
         this.writes = writes;
+        this.quotas = quotas;
         this.upload = record.get();
         this.guard = record.unchanged();
         this.objects = new ObjectWriter(node, upload.id(), upload.progress().epoch());
@@ -90,12 +94,17 @@ final class UploadWorkflow {
 
     Replacement build(RowSorter sorter, Schema schema, List<RowSorter.Spill> spills) {
         checkSize(spills);
+        roomBytes = quotas.roomFor(upload.table());
         RowSorter.Sort sort = sorter.sort(spills, upload.options().duplicates());
         files = 1 << sort.partitionBits();
         FileRef[] data = new FileRef[files];
         Tasks.forEach(node.scheduler(), files, sort.parallelism(), partition -> {
             checkedTable();
             FileRef file = FileRef.inlineKeyed(node.await(sort.file(partition)));
+            roomBytes -= file.length();
+            if (roomBytes < 0) {
+                throw quotas.noRoom(upload.table());
+            }
             boolean fitsPack = files == 1 && node.sizes().inlineBytes() >= file.length();
             data[partition] = fitsPack ? file : objects.save(Address.Kind.BASE, file);
             staging.add(List.of(data[partition]));

@@ -114,7 +114,7 @@ public final class Uploads {
     private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake) {
         Upload upload = workflow.upload();
         upload.checkOpening(node.table(upload.table()), history);
-        Intake.checkRoom(node);
+        log.checkRoom(upload.table());
         List<String> header = intake.header();
         Table table = workflow.checkedTable();
         Schema schema = upload.schemaFor(table, header);
@@ -131,6 +131,10 @@ public final class Uploads {
 
     /** Opens the upload and sees it to its end. Under a key that has an outcome, that is the end of an earlier upload. */
     private Outcome.Ended attempt(Upload draft, Function<UploadWorkflow, Outcome> work) {
+        return log.inSlot(draft.table(), () -> openAndRun(draft, work));
+    }
+
+    private Outcome.Ended openAndRun(Upload draft, Function<UploadWorkflow, Outcome> work) {
         String recordKey = Upload.FAMILY.key(Ids.text(draft.id()));
         node.claims().hold(recordKey);
         try {

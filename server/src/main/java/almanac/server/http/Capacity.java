@@ -4,11 +4,13 @@ import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
+import almanac.engine.access.Grant;
+import almanac.engine.quota.Shares;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** What all the requests of a node share, and the bounds on it. Any thread. */
@@ -16,8 +18,8 @@ final class Capacity {
     private static final int MAX_TASKS = 50_000;
 
     private final AtomicInteger tasks = new AtomicInteger();
-    private final AtomicLong freeBodyBytes =
-            new AtomicLong(Math.max(2L * Limits.JSON_BYTES, Runtime.getRuntime().maxMemory() / 32));
+    private final Shares bodyBytes =
+            new Shares(Math.max(2L * Limits.JSON_BYTES, Runtime.getRuntime().maxMemory() / 32));
 
     /** Its queue is bounded by the requests that are let in. */
     private final Executor workers = Executors.newFixedThreadPool(
@@ -56,12 +58,21 @@ final class Capacity {
         });
     }
 
-    boolean tryHoldBody(long bytes) {
-        return freeBodyBytes.getAndUpdate(free -> free >= bytes ? free - bytes : free) >= bytes;
+    /** A tenant's token gets a share. The operator's, which stand for all tenants, may use all that is free. */
+    synchronized boolean tryHoldBody(Grant grant, long bytes) {
+        boolean fits = bodyBytes.free() >= bytes && (grant.tenant() == null || bodyBytes.hasRoomFor(holder(grant)));
+        if (fits) {
+            bodyBytes.take(holder(grant), bytes);
+        }
+        return fits;
     }
 
-    void releaseBody(long bytes) {
-        freeBodyBytes.addAndGet(bytes);
+    synchronized void releaseBody(Grant grant, long bytes) {
+        bodyBytes.giveBack(holder(grant), bytes);
+    }
+
+    private static String holder(Grant grant) {
+        return Objects.requireNonNullElse(grant.tenant(), "");
     }
 
     static AlmanacException busy() {

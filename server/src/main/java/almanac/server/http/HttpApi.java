@@ -66,6 +66,7 @@ public final class HttpApi {
                         new UploadRoutes(engine).routes(),
                         new HistoryRoutes(engine).routes(),
                         new AccessRoutes(engine).routes(),
+                        new QuotaRoutes(engine).routes(),
                         new NodeRoutes(cluster, engine, operations).routes(),
                         new StaticFiles().routes())
                 .flatMap(List::stream)

@@ -56,7 +56,7 @@ final class JsonBody {
             whole.completeExceptionally(tooLarge());
         } else if (bytes <= Exchange.LIGHT_BYTES) {
             chunks.add(chunk);
-        } else if (exchange.capacity.tryHoldBody(chunk.length())) {
+        } else if (exchange.capacity.tryHoldBody(exchange.grant(), chunk.length())) {
             heldBytes += chunk.length();
             chunks.add(chunk);
         } else {
@@ -89,7 +89,7 @@ final class JsonBody {
         exchange.context.owner().cancelTimer(timer);
         chunks.clear();
         if (heldBytes > 0) {
-            exchange.capacity.releaseBody(heldBytes);
+            exchange.capacity.releaseBody(exchange.grant(), heldBytes);
         }
     }
 

@@ -48,7 +48,8 @@ record Reply(int status, String contentType, Map<String, String> headers, byte[]
         Reply reply = json(problem.code().status(), body);
         return switch (reply.status) {
             case 401 -> reply.with("WWW-Authenticate", "Bearer");
-            case 429, 503 -> reply.with("Retry-After", "1");
+            case 429, 503 ->
+                reply.with("Retry-After", String.valueOf(problem.details().getOrDefault("retry_after_seconds", 1)));
             default -> reply;
         };
     }

@@ -9,6 +9,7 @@ import almanac.engine.cluster.Member;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.RowSorter;
+import almanac.engine.quota.Limit;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.copy.CopyFolder;
@@ -25,6 +26,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** Starts the parts that a node's roles need. Closing it ends those that write to its disk; the process's exit ends the rest. */
 public final class RunningNode implements AutoCloseable {
@@ -97,7 +100,21 @@ public final class RunningNode implements AutoCloseable {
                 1000 * cluster.setting("upload_idle_seconds", DAY_SECONDS),
                 (int) cluster.setting("history_uploads", 3),
                 cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
-                Settings.Sizes.DEFAULT);
+                Settings.Sizes.DEFAULT,
+                tenantLimits(cluster));
+    }
+
+    private static Map<Limit, Long> tenantLimits(ClusterConfig cluster) {
+        Map<Limit, Long> limits = new EnumMap<>(Limit.class);
+        for (Limit limit : Limit.values()) {
+            long value = cluster.setting(limit.setting(), limit.standard());
+            if (value < limit.least()) {
+                throw new IllegalArgumentException(
+                        "the setting " + limit.setting() + " must be at least " + limit.least());
+            }
+            limits.put(limit, value);
+        }
+        return limits;
     }
 
     private <T extends AutoCloseable> T own(T part) {

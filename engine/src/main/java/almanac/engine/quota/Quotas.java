@@ -1,0 +1,141 @@
+package almanac.engine.quota;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.task.Tasks;
+import almanac.format.Run;
+import almanac.format.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Holds each tenant to its storage and its number of tables. Use is read off the current snapshots, so there is no counter
+ * to drift; the price is that requests which run at once don't see each other. Tasks only.
+ */
+public final class Quotas {
+    private static final int READS_AT_ONCE = 16;
+    /** A tenant with more tables than this is not measured for each request. */
+    private static final int FEW_TABLES = 16;
+
+    private static final long REUSE_MILLIS_PER_TABLE = 10;
+    private static final long MAX_REUSE_MILLIS = 60_000;
+    /** Between counts, a node lets a tenant make this part of the tables that it has left. */
+    private static final int UNCOUNTED_PART = 100;
+
+    /** The bytes of a tenant's current tables, by name and in all. */
+    public record Usage(Map<String, Long> tables, long bytes) {}
+
+    private record Measured(long atMillis, int tables, CompletableFuture<Usage> usage) {
+        boolean isOld(long nowMillis) {
+            return nowMillis - atMillis > Math.min(tables * REUSE_MILLIS_PER_TABLE, MAX_REUSE_MILLIS) && usage.isDone();
+        }
+    }
+
+    private record Uncounted(long limit, long tablesLeft) {}
+
+    private final Node node;
+    private final TenantLimits limits;
+    // Both hold only tenants with many tables.
+    private final Map<String, Measured> measured = new HashMap<>();
+    private final Map<String, Uncounted> uncounted = new HashMap<>();
+
+    public Quotas(Node node, TenantLimits limits) {
+        this.node = node;
+        this.limits = limits;
+    }
+
+    public Usage usage(String tenant) {
+        Measured last = measured.get(tenant);
+        if (last != null && !last.isOld(node.nowMillis())) {
+            return node.await(last.usage());
+        }
+        measured.values().removeIf(each -> each.isOld(node.nowMillis()));
+        List<Versioned<Pointer>> tables = tablesOf(tenant).toList();
+        if (tables.size() <= FEW_TABLES) {
+            return measure(tables);
+        }
+        CompletableFuture<Usage> usage = node.scheduler().spawn(() -> measure(tables));
+        measured.put(tenant, new Measured(node.nowMillis(), tables.size(), usage));
+        return node.await(usage);
+    }
+
+    /** The bytes that an upload may give a table. What it replaces doesn't count, so a full tenant can still shrink. */
+    public long roomFor(TableName table) {
+        Usage usage = usage(table.tenant());
+        long others = usage.bytes() - usage.tables().getOrDefault(table.toString(), 0L);
+        long room = limits.of(table.tenant(), Limit.STORAGE_BYTES) - others;
+        if (room <= 0) {
+            throw noRoom(table);
+        }
+        return room;
+    }
+
+    public AlmanacException noRoom(TableName table) {
+        return past(table.tenant(), Limit.STORAGE_BYTES, "Drop or shrink a table");
+    }
+
+    /** Throws if the table would be a new one, and one too many. */
+    public void admitTable(TableName table) {
+        if (exists(table)) {
+            return;
+        }
+        String tenant = table.tenant();
+        long limit = limits.of(tenant, Limit.TABLES);
+        Uncounted allowed = uncounted.remove(tenant);
+        if (allowed != null && allowed.limit() == limit && allowed.tablesLeft() > 0) {
+            uncounted.put(tenant, new Uncounted(limit, allowed.tablesLeft() - 1));
+            return;
+        }
+        long count = tablesOf(tenant).count();
+        if (limit - count < UNCOUNTED_PART) {
+            node.catalog().sync();
+            if (!exists(table) && tablesOf(tenant).count() >= limits.of(tenant, Limit.TABLES)) {
+                throw past(tenant, Limit.TABLES, "Drop a table");
+            }
+        } else if (count > FEW_TABLES) {
+            uncounted.put(tenant, new Uncounted(limit, (limit - count) / UNCOUNTED_PART));
+        }
+    }
+
+    private boolean exists(TableName table) {
+        Pointer pointer = node.pointer(table).value();
+        return pointer != null && pointer.exists();
+    }
+
+    private Stream<Versioned<Pointer>> tablesOf(String tenant) {
+        return node.catalog().stream(Pointer.FAMILY, tenant + "/", "")
+                .filter(pointer -> pointer.get().exists());
+    }
+
+    /** A table that can't be read counts as empty, so that it holds up no other. */
+    private Usage measure(List<Versioned<Pointer>> tables) {
+        Map<String, Long> bytes = new HashMap<>();
+        Tasks.forEach(node.scheduler(), tables.size(), READS_AT_ONCE, index -> {
+            Versioned<Pointer> pointer = tables.get(index);
+            bytes.put(pointer.name(), 0L);
+            Tasks.attempt("measure", () -> {
+                Table table = node.snapshots().at(pointer.get());
+                bytes.put(
+                        pointer.name(),
+                        table.base().files().bytes()
+                                + Run.bytes(table.snapshot().edits()));
+            });
+        });
+        return new Usage(
+                bytes, bytes.values().stream().mapToLong(Long::longValue).sum());
+    }
+
+    private AlmanacException past(String tenant, Limit limit, String cure) {
+        return ErrorCode.STORAGE_FULL
+                .because("This would take tenant " + tenant + " past its quota of " + limits.of(tenant, limit) + " "
+                        + limit.label() + ". " + cure + ", or ask the admin to raise it. Edits and lookups go on.")
+                .with("limit", limit.label());
+    }
+}

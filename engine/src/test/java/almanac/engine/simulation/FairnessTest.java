@@ -1,0 +1,202 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.commit.Edit;
+import almanac.engine.port.Body;
+import almanac.engine.quota.Limit;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.engine.upload.UploadResult;
+import almanac.format.Keys;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FairnessTest {
+    private static final TableName OTHER = new TableName("other", "prices");
+    private static final Keys KEY = Keys.of(List.of("k0"));
+
+    @Test
+    void editsPastTheRateWaitWhileOtherTenantsDoNot() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            limit(scene, Limit.EDITS_PER_SECOND, 10);
+            List<CompletableFuture<Long>> burst =
+                    all(30, index -> scene.start(scene.edit(TABLE, Edit.Op.PUT, "k" + index, "a=2")));
+            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
+            scene.outside.sleep(1000);
+            assertThat(throttled(burst)).isEqualTo(20);
+            assertThat(scene.rows()).hasSize(10);
+            scene.put("later", "a=3");
+        });
+    }
+
+    @Test
+    void aCopyAnswersNoMoreKeysThanTheRateHoweverLongItWasIdle() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            // The larger rate is one at which a copy pays ahead.
+            for (int rate : List.of(200_000, 50)) {
+                limit(scene, Limit.KEYS_PER_SECOND, rate);
+                scene.outside.sleep(5000);
+                Machine serving = holder(scene, TABLE);
+                assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> {
+                    for (int key = 0; key < rate + 5; key++) {
+                        Scene.copy(serving, "k0");
+                    }
+                });
+                scene.outside.sleep(1100);
+                for (int key = 0; key < rate; key++) {
+                    assertThat(Scene.copy(serving, "k0")).isNotNull();
+                }
+            }
+        });
+    }
+
+    @Test
+    void oneTenantFillsOnlyHalfOfACommitter() {
+        Scene.small(scene -> {
+            scene.cluster.machine("commit-2").crash();
+            makeTables(scene);
+            Network.Hold packs = scene.network.holdRequests(starting("put "));
+            // Over many tables, since each has a smaller bound of its own.
+            String cell = "a=" + "x".repeat(1_000_000);
+            List<CompletableFuture<Long>> flood = all(
+                    70, index -> scene.start(scene.edit(new TableName("acme", "t" + index), Edit.Op.PUT, "k", cell)));
+            scene.outside.sleep(200);
+            CompletableFuture<Long> other = scene.start(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
+            scene.outside.sleep(200);
+            assertThat(throttled(flood)).isEqualTo(70 - Math.ceilDiv(64 << 20, 1_001_200));
+            packs.release();
+            assertThat(scene.outside.await(other)).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void oneTenantFillsOnlyHalfOfTheEditsThatANodeHasInFlight() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            Network.Hold writes = scene.network.holdRequests(starting("Write"));
+            Ask edit = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
+            List<CompletableFuture<Long>> flood = all(20_010, _ -> scene.start(edit));
+            scene.outside.sleep(10);
+            writes.stop();
+            assertThat(throttled(flood)).isEqualTo(10);
+            assertThat(scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"))).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void oneTenantFillsOnlyHalfOfTheWaitingLookups() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            scene.front = holder(scene, TABLE);
+            List<CompletableFuture<Answer>> flood = all(10_010, _ -> lookUp(scene, TABLE, 2));
+            scene.outside.sleep(100);
+            assertThat(throttled(flood)).isEqualTo(10);
+            CompletableFuture<Answer> other = lookUp(scene, OTHER, 2);
+            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
+            assertThat(scene.outside.await(other).version()).isEqualTo(2);
+            scene.outside.sleep(Lookups.MAX_WAIT_MILLIS);
+            assertThat(scene.outside.await(lookUp(scene, TABLE, 1)).version()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void oneTenantFillsOnlyHalfOfABuilderAndItsAcceptedUploadWaitsItsTurn() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            Ask inParts = scene.upload(TABLE, "", file(2, "2"));
+            long id = scene.call(engine -> engine.builder().parts().open(TABLE, inParts.caller, inParts.options()))
+                    .upload();
+            Body part = ((Intent.Replace) inParts.intent).parts().getFirst().body(scene.outside, 0, false);
+            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, false));
+
+            CompletableFuture<byte[]> silence = new CompletableFuture<>();
+            List<CompletableFuture<UploadResult>> flood = all(520, _ -> {
+                Ask ask = scene.upload(TABLE, "", file(1, "3"));
+                return scene.front.serve(engine -> Scene.replace(engine, ask, () -> silence));
+            });
+            scene.outside.sleep(1000);
+            assertThat(throttled(flood)).isEqualTo(8);
+            assertRefused(
+                    ErrorCode.TOO_MANY_REQUESTS,
+                    () -> scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, false)));
+            CompletableFuture<UploadResult> accepted = scene.front.serve(engine -> {
+                engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
+                return engine.builder().parts().awaitResult(TABLE, id);
+            });
+            assertThat(scene.send(scene.upload(OTHER, "", file(2, "2")))).isEqualTo(2);
+            scene.outside.sleep(1000);
+            assertThat(accepted).isNotDone();
+            silence.completeExceptionally(ErrorCode.REQUEST_TIMEOUT.because("The connection was cut."));
+            assertThat(scene.outside.await(accepted).version()).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void aTenantWithManyTablesStopsAtItsQuotas() {
+        Scene.small(scene -> {
+            limit(scene, Limit.TABLES, 250);
+            IntFunction<Ask> upload = index -> scene.upload(new TableName("acme", "t" + index), "", file(1, "1"));
+            IntStream.range(0, 250).forEach(index -> scene.send(upload.apply(index)));
+            assertRefused(ErrorCode.STORAGE_FULL, () -> scene.send(upload.apply(250)));
+            scene.outside.sleep(3000);
+            long used = scene.call(engine -> engine.quotas().usage("acme")).bytes();
+            limit(scene, Limit.STORAGE_BYTES, used);
+            scene.send(upload.apply(0));
+            Ask larger = scene.upload(new TableName("acme", "t0"), "", file(50, "1"));
+            assertRefused(ErrorCode.STORAGE_FULL, () -> scene.send(larger));
+        });
+    }
+
+    private static void makeTables(Scene scene) {
+        for (TableName table : List.of(TABLE, OTHER)) {
+            scene.send(scene.upload(table, "", file(1, "1")));
+        }
+        scene.outside.sleep(1000);
+    }
+
+    private static void limit(Scene scene, Limit limit, long value) {
+        scene.call(engine -> {
+            engine.tenants().create(TABLE.tenant());
+            engine.limits().change(TABLE.tenant(), Map.of(limit, value), Set.of());
+            return value;
+        });
+    }
+
+    private static Machine holder(Scene scene, TableName table) {
+        return scene.cluster.machine(
+                scene.front.engine.node().placement(table).holders().getFirst());
+    }
+
+    private static CompletableFuture<Answer> lookUp(Scene scene, TableName table, long minVersion) {
+        Lookups.Lookup lookup = new Lookups.Lookup(table, KEY, minVersion, Lookups.MAX_WAIT_MILLIS);
+        return scene.front.serve(engine -> engine.lookups().lookup(lookup));
+    }
+
+    private static <T> List<T> all(int count, IntFunction<T> start) {
+        return IntStream.range(0, count).mapToObj(start).toList();
+    }
+
+    private static long throttled(List<? extends CompletableFuture<?>> requests) {
+        return requests.stream()
+                .filter(request -> request.isCompletedExceptionally()
+                        && AlmanacException.unwrap(request.exceptionNow()) instanceof AlmanacException refusal
+                        && refusal.code() == ErrorCode.TOO_MANY_REQUESTS)
+                .count();
+    }
+}
