@@ -64,6 +64,13 @@ record Census(Report self, List<Report> others) {
         return others.stream().filter(Report::ready).count() >= majority();
     }
 
+    List<String> runningUnready() {
+        return others.stream()
+                .filter(other -> other.runs(groupId()) && !other.ready())
+                .map(Report::id)
+                .toList();
+    }
+
     List<String> absent() {
         List<String> present = all().map(Report::id).toList();
         return self.voters().stream().filter(id -> !present.contains(id)).toList();

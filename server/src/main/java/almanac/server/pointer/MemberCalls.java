@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class MemberCalls implements AutoCloseable {
     static final long ANSWER_MILLIS = 500;
     private static final long BODY_CHECK_MILLIS = 1000;
+    private static final long IMAGE_CHECK_MILLIS = 5000;
     private static final long DOWNLOAD_LIMIT_SECONDS = 120;
     static final byte[] EMPTY = {};
 
@@ -47,7 +48,8 @@ final class MemberCalls implements AutoCloseable {
     /** Fails on any status but 200, and when the member has been silent for the time given. */
     Future<byte[]> post(NodeConfig member, String uri, byte[] body, long silenceMillis) {
         return open(member, uri, silenceMillis)
-                .compose(request -> request.send(Buffer.buffer(body)).compose(response -> read(member, response)));
+                .compose(request -> request.send(Buffer.buffer(body))
+                        .compose(response -> read(member, response, BODY_CHECK_MILLIS)));
     }
 
     /** Null if the member doesn't answer soon. */
@@ -59,11 +61,11 @@ final class MemberCalls implements AutoCloseable {
         return result.completeOnTimeout(null, 2 * ANSWER_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Fetches an image. The member must accept soon, but may then take a while to encode it. */
+    /** Fetches an image. The member must accept soon, but may then take a while to commit a barrier and to encode it. */
     CompletableFuture<byte[]> download(NodeConfig member, String uri) {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         context.runOnContext(_ -> open(member, uri, ANSWER_MILLIS)
-                .compose(request -> request.send().compose(response -> read(member, response)))
+                .compose(request -> request.send().compose(response -> read(member, response, IMAGE_CHECK_MILLIS)))
                 .onComplete(result::complete, result::completeExceptionally));
         return result.orTimeout(DOWNLOAD_LIMIT_SECONDS, TimeUnit.SECONDS);
     }
@@ -74,11 +76,11 @@ final class MemberCalls implements AutoCloseable {
                 .setIdleTimeout(silenceMillis));
     }
 
-    private Future<byte[]> read(NodeConfig member, HttpClientResponse response) {
+    private Future<byte[]> read(NodeConfig member, HttpClientResponse response, long checkMillis) {
         Buffer body = Buffer.buffer();
         int[] lengthAtLastCheck = {-1};
         // Vert.x's idle timeout ends with the response's head.
-        long watch = vertx.setPeriodic(BODY_CHECK_MILLIS, _ -> {
+        long watch = vertx.setPeriodic(checkMillis, _ -> {
             if (body.length() == lengthAtLastCheck[0]) {
                 response.request().reset();
             }

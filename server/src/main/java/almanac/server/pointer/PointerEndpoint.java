@@ -109,8 +109,10 @@ final class PointerEndpoint implements AutoCloseable {
         } else if (path.equals(Wire.CHANGES)) {
             reply(response, feed.changesAfter(run.map(), Long.parseLong(request.getParam("after"))));
         } else if (path.equals(Wire.JOIN)) {
-            onLoop(response, run.submit(UUID.randomUUID(), 0, Wire.entry(List.of())))
-                    .onSuccess(_ -> sendImage(response, () -> run.map().image().toBytes()));
+            sendImage(
+                    response,
+                    run.submit(UUID.randomUUID(), 0, Wire.entry(List.of()))
+                            .thenApplyAsync(_ -> run.map().image().toBytes(), imageThread));
         } else {
             refuse(response, 404, "no such call");
         }
@@ -139,9 +141,12 @@ final class PointerEndpoint implements AutoCloseable {
         return shared.bytes();
     }
 
-    /** The head goes out at once, so that the caller can tell a busy member from a frozen one. */
     private void sendImage(HttpServerResponse response, Supplier<byte[]> image) {
-        CompletableFuture<byte[]> bytes = CompletableFuture.supplyAsync(image, imageThread);
+        sendImage(response, CompletableFuture.supplyAsync(image, imageThread));
+    }
+
+    /** The head goes out at once, so that the caller can tell a busy member from a frozen one. */
+    private static void sendImage(HttpServerResponse response, CompletableFuture<byte[]> bytes) {
         response.setChunked(true).writeHead();
         onLoop(response, bytes).onSuccess(encoded -> sendFrom(response, encoded, 0));
     }

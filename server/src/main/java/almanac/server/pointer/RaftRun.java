@@ -36,6 +36,7 @@ final class RaftRun implements AutoCloseable {
     private final MapStateMachine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
+    private final LeaderWatch watch;
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
@@ -83,6 +84,7 @@ final class RaftRun implements AutoCloseable {
             server.close();
             throw e;
         }
+        this.watch = new LeaderWatch(server, division, settings);
     }
 
     /** Commits an entry and returns its outcome. A repeat of a recent call gets the first one's outcome. */
@@ -130,6 +132,10 @@ final class RaftRun implements AutoCloseable {
         if (!division.getInfo().isLeader()) {
             server.getServerRpc().handleException(RaftPeerId.valueOf(peer), new IOException("it is back"), true);
         }
+    }
+
+    LeaderWatch watch() {
+        return watch;
     }
 
     PointerMap map() {

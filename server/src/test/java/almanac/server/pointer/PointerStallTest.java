@@ -1,0 +1,107 @@
+package almanac.server.pointer;
+
+import static almanac.server.pointer.PointerGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Disks and connections that are slow or silent, but never fail. */
+class PointerStallTest {
+    private static final String LOG_WRITER_STARTS = "SegmentedRaftLogWorker.runWorker";
+    private static final String FOLLOWER_APPENDS = "RaftServerImpl.appendEntries";
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void removeFaults() {
+        CodeInjectionForTesting.remove(LOG_WRITER_STARTS);
+        CodeInjectionForTesting.remove(FOLLOWER_APPENDS);
+    }
+
+    @Test
+    void leaderWhoseDiskStallsMakesWayForAnother() throws IOException {
+        List<CompletableFuture<Boolean>> disks =
+                Stream.generate(CompletableFuture<Boolean>::new).limit(3).toList();
+        CodeInjectionForTesting.put(
+                LOG_WRITER_STARTS,
+                (member, _, _) -> disks.get(Integer.parseInt(member.toString().substring(1)))
+                        .join());
+        try (PointerGroup group = new PointerGroup(folder, 3, Map.of())) {
+            try {
+                group.start(0, 1, 2);
+                int stalled = leader(group);
+                IntStream.range(0, 3)
+                        .filter(member -> member != stalled)
+                        .forEach(member -> disks.get(member).complete(true));
+
+                group.put("key", "kept");
+                assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
+            } finally {
+                disks.forEach(disk -> disk.complete(true));
+            }
+        }
+    }
+
+    @Test
+    void memberJoinsAGroupThatIsSlowToCommit() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            int restarted = (leader(group) + 1) % 3;
+            group.stop(restarted);
+            Executor slowSync = CompletableFuture.delayedExecutor(2 * MemberCalls.ANSWER_MILLIS, TimeUnit.MILLISECONDS);
+            CodeInjectionForTesting.put(
+                    FOLLOWER_APPENDS,
+                    (_, _, arguments) -> ((AppendEntriesRequestProto) arguments[1]).getEntriesCount() > 0
+                            && CompletableFuture.supplyAsync(() -> true, slowSync)
+                                    .join());
+
+            group.start(restarted);
+            group.awaitReady();
+            assertThat(group.service(restarted).status()).containsEntry("era", 2L);
+        }
+    }
+
+    @Test
+    void leaderReplacesConnectionsThatWentSilentWithTheirMachine() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+            int restarted = (leader(group) + 1) % 3;
+            group.stop(restarted);
+            ServerSocket port = new ServerSocket(group.node(restarted).raftPort(), 2, InetAddress.getLoopbackAddress());
+            port.setSoTimeout(60_000);
+            // One connection is for entries, and one for heartbeats. Neither is ever answered or closed.
+            try (port;
+                    Socket _ = port.accept();
+                    Socket _ = port.accept()) {
+                port.close();
+                group.start(restarted);
+                group.awaitReady();
+                assertThat(group.service(restarted).status()).containsEntry("role", "follower");
+            }
+        }
+    }
+
+    private static int leader(PointerGroup group) {
+        int[] leader = {-1};
+        await("a member leads", () -> {
+            leader[0] = (leader[0] + 1) % 3;
+            return "leader".equals(group.service(leader[0]).status().get("role"));
+        });
+        return leader[0];
+    }
+}
