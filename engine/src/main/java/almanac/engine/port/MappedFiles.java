@@ -19,6 +19,6 @@ public interface MappedFiles {
     /** Deletes what an earlier process left and this one hasn't opened. */
     void deleteLeftovers();
 
-    /** Checks some of the open files, in turn, and returns those that have gone bad. */
+    /** Checks some of the open files, in turn, and returns those that have gone bad. Reading them may throw already. */
     CompletableFuture<List<FileRef>> scrub();
 }

@@ -73,7 +73,7 @@ public final class Lookups {
         try {
             rows = view.lookup(keys, MAX_ANSWER_BYTES);
         } catch (IllegalStateException unmapped) {
-            // This thread was held up for so long that the view's files are gone.
+            // A file has gone bad, or this thread was held up for so long that the view's files are gone.
             return null;
         }
         if (rows == null) {
@@ -152,7 +152,8 @@ public final class Lookups {
         if (answer != null) {
             return answer;
         }
-        if (view == null) {
+        // A view that is recent enough and gave no answer has a file that can't be read.
+        if (view == null || view.version() >= lookup.minVersion()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " has no copy of " + lookup.table() + " yet.");
         }
         throw ErrorCode.VERSION_NOT_REACHED

@@ -16,10 +16,13 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -48,9 +51,19 @@ public final class CopyFolder implements MappedFiles {
 
     private static final long SCRUB_BYTES = 64 << 20;
 
-    private record Mapped(Arena arena, MemorySegment bytes) {}
+    private static final long WATCH_MILLIS = 100;
+    private static final int WATCHED_AT_ONCE = 256;
+    private static final long MAX_RESERVE_BYTES = 512 << 20;
+
+    private record Mapped(Arena arena, MemorySegment bytes, FileTime modified) {
+        boolean isReadable() {
+            return arena.scope().isAlive();
+        }
+    }
 
     private final Path folder;
+    private final FileStore disk;
+    private final long reserveBytes;
     private final ObjectStore store;
     private final FairQueue downloads;
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
@@ -60,12 +73,26 @@ public final class CopyFolder implements MappedFiles {
     private final Set<Path> inUse = new HashSet<>();
 
     private Iterator<FileRef> unscrubbed = Collections.emptyIterator();
+    private Iterator<FileRef> unwatched = Collections.emptyIterator();
     private long nextUnmapNanos = System.nanoTime();
 
     public CopyFolder(Path folder, ObjectStore store, int threads) throws IOException {
-        this.folder = Files.createDirectories(folder);
+        this(
+                folder,
+                store,
+                threads,
+                Math.min(
+                        MAX_RESERVE_BYTES,
+                        Files.getFileStore(Files.createDirectories(folder)).getTotalSpace() / 64));
+    }
+
+    CopyFolder(Path folder, ObjectStore store, int threads, long reserveBytes) throws IOException {
+        this.folder = folder;
+        this.disk = Files.getFileStore(folder);
+        this.reserveBytes = reserveBytes;
         this.store = store;
         this.downloads = new FairQueue("copy-download-", threads);
+        upkeep.scheduleWithFixedDelay(this::watchSome, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -93,7 +120,7 @@ public final class CopyFolder implements MappedFiles {
                 () -> {
                     // Deleted first, so that the disk's work is done by the unmapping and not under the lock.
                     deleteIfUnused(path);
-                    if (closing != null) {
+                    if (closing != null && closing.isReadable()) {
                         closing.arena().close();
                     }
                 },
@@ -141,7 +168,12 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
+    /** The disk may be shared, so a base leaves room for edits and their runs, and a run for the pointer's log. */
     private void download(FileRef file, Path path) throws IOException {
+        long keptBytes = address(file).kind() == Address.Kind.RUN ? reserveBytes / 4 : reserveBytes;
+        if (disk.getUsableSpace() - file.length() < keptBytes) {
+            throw new IOException("the disk is full; drop tables or add space");
+        }
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             store.stream(
                             ObjectNames.of(address(file)),
@@ -166,10 +198,11 @@ public final class CopyFolder implements MappedFiles {
     private KeyedFile map(FileRef file, Path path) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {
+            FileTime modified = Files.getLastModifiedTime(path);
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             file.verify(bytes);
             KeyedFile keyed = new KeyedFile(bytes);
-            mapped.put(file, new Mapped(arena, bytes));
+            mapped.put(file, new Mapped(arena, bytes, modified));
             return keyed;
         } catch (IOException | RuntimeException e) {
             arena.close();
@@ -177,35 +210,64 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
+    /** Lookups check no checksum, and the scrubber takes minutes to come round, so a write to a file is caught here. */
+    private void watchSome() {
+        if (!unwatched.hasNext()) {
+            unwatched = List.copyOf(mapped.keySet()).iterator();
+        }
+        for (int count = 0; count < WATCHED_AT_ONCE && unwatched.hasNext(); count++) {
+            FileRef file = unwatched.next();
+            Mapped open = mapped.get(file);
+            if (open != null && open.isReadable() && hasChanged(file, open)) {
+                withdraw(file, open);
+            }
+        }
+    }
+
     private List<FileRef> scrubSome() {
         if (!unscrubbed.hasNext()) {
             unscrubbed = List.copyOf(mapped.keySet()).iterator();
         }
-        List<FileRef> bad = new ArrayList<>();
         for (long bytes = 0; bytes < SCRUB_BYTES && unscrubbed.hasNext(); ) {
             FileRef file = unscrubbed.next();
             Mapped open = mapped.get(file);
-            if (open != null) {
+            if (open != null && open.isReadable()) {
                 bytes += file.length();
-                if (!isSound(file, open)) {
-                    LOG.warn("{} has gone bad, and will be fetched again", pathOf(file));
-                    bad.add(file);
+                // In this order, because a checksum that runs past the end of a file crashes the process.
+                if (hasChanged(file, open) || !passesChecksum(file, open)) {
+                    withdraw(file, open);
                 }
             }
         }
-        return bad;
+        return mapped.entrySet().stream()
+                .filter(entry -> !entry.getValue().isReadable())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
-    /** The length comes first, because reading a mapping past the end of its file crashes the process. */
-    private boolean isSound(FileRef file, Mapped open) {
+    /** Reads fail from now on, and each scrub reports the file until it is released. */
+    private void withdraw(FileRef file, Mapped open) {
+        open.arena().close();
+        LOG.warn("{} has changed or gone bad, and will be loaded again", pathOf(file));
+    }
+
+    private boolean hasChanged(FileRef file, Mapped open) {
         try {
-            Path path = pathOf(file);
-            if (Files.exists(path) && Files.size(path) != file.length()) {
-                return false;
-            }
+            BasicFileAttributes now = Files.readAttributes(pathOf(file), BasicFileAttributes.class);
+            return now.size() != file.length() || !now.lastModifiedTime().equals(open.modified());
+        } catch (NoSuchFileException _) {
+            // The mapping outlives the name.
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    private static boolean passesChecksum(FileRef file, Mapped open) {
+        try {
             file.verify(open.bytes());
             return true;
-        } catch (IOException | CorruptFileException e) {
+        } catch (CorruptFileException _) {
             return false;
         }
     }

@@ -1,0 +1,136 @@
+package almanac.server.copy;
+
+import static almanac.server.store.StoreCluster.await;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.port.ObjectStore;
+import almanac.format.Address;
+import almanac.format.FileLayout;
+import almanac.format.FileRef;
+import almanac.format.KeyedFile;
+import almanac.format.KeyedFileWriter;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CopyFolderTest {
+    private static final byte[] CONTENT = new KeyedFileWriter(new FileLayout(0, false, 0), 0).finish();
+    private static final FileRef FILE = FileRef.inlineKeyed(CONTENT).at(new Address.Stored(Address.Kind.BASE, 1, 1));
+    private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void fileThatIsWrittenToStopsAnsweringWithoutAScrub() throws IOException {
+        CopyFolder copies = restarted();
+        KeyedFile open = copies.open(FILE).join();
+        flipAByte();
+
+        await("the file can't be read", () -> !open.bytes().scope().isAlive());
+        assertFetchedAgain(copies);
+    }
+
+    @Test
+    void fileThatIsCutShortStopsAnsweringWithoutAScrub() throws IOException {
+        CopyFolder copies = restarted();
+        KeyedFile open = copies.open(FILE).join();
+        Files.write(onlyFile(), new byte[0]);
+
+        await("the file can't be read", () -> !open.bytes().scope().isAlive());
+        assertFetchedAgain(copies);
+    }
+
+    @Test
+    void rotThatLeavesNoTraceIsFoundByTheScrub() throws IOException {
+        CopyFolder copies = restarted();
+        copies.open(FILE).join();
+        assertThat(copies.scrub().join()).isEmpty();
+        flipAByte();
+        Files.setLastModifiedTime(onlyFile(), LONG_AGO);
+
+        assertFetchedAgain(copies);
+    }
+
+    @Test
+    void downloadLeavesTheReserveAloneButAFileThatIsThereNeedsNoRoom() throws IOException {
+        CopyFolder full = new CopyFolder(folder, new OneObject(), 1, Long.MAX_VALUE);
+        assertThatThrownBy(full.open(FILE)::join).hasMessageContaining("the disk is full");
+        assertThat(folder).isEmptyDirectory();
+
+        restarted();
+        assertThat(full.open(FILE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(CONTENT);
+    }
+
+    /** The file is made old, so that a write in the same tick of the clock as its download still shows. */
+    private CopyFolder restarted() throws IOException {
+        new CopyFolder(folder, new OneObject(), 1, 0).open(FILE).join();
+        Files.setLastModifiedTime(onlyFile(), LONG_AGO);
+        return new CopyFolder(folder, new OneObject(), 1, 0);
+    }
+
+    private void flipAByte() throws IOException {
+        try (FileChannel channel = FileChannel.open(onlyFile(), WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[] {(byte) ~CONTENT[4]}), 4);
+        }
+    }
+
+    private static void assertFetchedAgain(CopyFolder copies) {
+        assertThat(copies.scrub().join()).containsExactly(FILE);
+        copies.release(FILE);
+        assertThat(copies.open(FILE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(CONTENT);
+        assertThat(copies.scrub().join()).isEmpty();
+    }
+
+    private Path onlyFile() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.findFirst().orElseThrow();
+        }
+    }
+
+    private static final class OneObject implements ObjectStore {
+        @Override
+        public CompletableFuture<Void> stream(String name, long length, Sink sink) {
+            sink.accept(0, ByteBuffer.wrap(CONTENT));
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> delete(List<String> names) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean hasRoomForUploads() {
+            return true;
+        }
+    }
+}
