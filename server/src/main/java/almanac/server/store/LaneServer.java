@@ -18,6 +18,7 @@ import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -202,6 +203,11 @@ final class LaneServer implements AutoCloseable {
                 channel = FileChannel.open(file.path());
             } catch (IOException e) {
                 node.reads.verify(name, bytes -> {});
+                if (e instanceof NoSuchFileException && node.reads.isCorrupt(file)) {
+                    // A peer that is reconciling would otherwise wait for this file for ever.
+                    reply(request, Wire.CORRUPT_STATUS, Buffer.buffer());
+                    return;
+                }
                 throw ErrorCode.UNAVAILABLE.because("the object's file is gone");
             }
             onLoop(

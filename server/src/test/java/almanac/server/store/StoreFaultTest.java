@@ -244,6 +244,17 @@ class StoreFaultTest {
     }
 
     @Test
+    void aFileThatHasVanishedFromItsOnlyNodeKeepsNoOtherFromBecomingReady() throws IOException {
+        start(2, Map.of());
+        cluster.stop(1);
+        putOnlyAt(0, "vanished", new byte[LARGE]);
+        Files.delete(((Stored.InFile) cluster.node(0).catalog().find("vanished")).path());
+
+        cluster.startAll();
+        assertFails(cluster.client().stream("vanished", LARGE, (position, piece) -> {}), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void aFullDiskRefusesUploadsThenBulkThenPromptAndRecovers() {
         start(1, Map.of("store_capacity_bytes", "" + (16 << 20), "store_log_file_bytes", "100000"));
         List<String> names = new ArrayList<>();
