@@ -6,6 +6,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
@@ -48,6 +49,8 @@ public final class PeerNetwork {
     /** Event loops for one lane of traffic. Lanes that mustn't wait for each other get separate ones. */
     public static Vertx eventLoops(int count) {
         return Vertx.vertx(new VertxOptions()
+                // Otherwise each instance makes a temporary folder, which a killed process leaves behind.
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false))
                 .setPreferNativeTransport(true)
                 .setEventLoopPoolSize(count)
                 .setWorkerPoolSize(1)

@@ -8,9 +8,11 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import io.vertx.core.Vertx;
+import io.vertx.core.file.impl.FileResolverImpl;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -40,6 +42,17 @@ class PeerNetworkTest {
                 .isFalse();
         assertThat(isSecure(cluster("a", Map.of(), "127.0.0.1"))).isFalse();
         assertThat(isSecure(cluster("a", TLS, EVERY_INTERFACE))).isTrue();
+    }
+
+    @Test
+    void eventLoopsMakeNoFolderThatAKilledNodeWouldLeaveBehind() {
+        Vertx loops = PeerNetwork.eventLoops(1);
+        try {
+            assertThat(((FileResolverImpl) ((VertxInternal) loops).fileResolver()).cacheDir())
+                    .isNull();
+        } finally {
+            loops.close().await();
+        }
     }
 
     @Test
