@@ -86,6 +86,9 @@ public final class Nemesis {
 
     private void make(Kind kind) throws IOException, InterruptedException {
         List<Node> victims = victims(kind);
+        if (victims.equals(local.cluster().nodes())) {
+            kind = Kind.KILL_ALL;
+        }
         Node victim = victims.getFirst();
         Path saved = victim.folder().resolveSibling(victim.id() + ".saved");
         if (kind == Kind.ROLL_BACK) {

@@ -78,13 +78,16 @@ final class Writes {
                 }));
     }
 
-    /** The first attempts are impatient, so that retries race with attempts that are still under way. */
+    /** Some attempts are hasty, so that retries race with them. Some are patient, and hear what a node says on giving up. */
     Call settle(RandomGenerator random, String key, Step step, Request request, Message message) {
         Duration patience = Duration.ofSeconds(request instanceof Edits || step == Step.POLL ? 1 : 6);
         return Session.until(Call::settled, attempt -> {
             Duration timeout = patience.multipliedBy(Math.min(8, 1 + attempt / 2));
-            boolean hasty = attempt == 0 && random.nextInt(10) == 0;
-            Duration wait = hasty ? timeout.dividedBy(random.nextInt(20, 200)) : timeout;
+            Duration wait = switch (random.nextInt(10)) {
+                case 0 -> timeout.dividedBy(random.nextInt(20, 200));
+                case 1 -> timeout.plusSeconds(10);
+                default -> timeout;
+            };
             return session.call(session.anyNode(random), key, step, request, message, wait);
         });
     }
