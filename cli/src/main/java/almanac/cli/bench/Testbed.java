@@ -35,11 +35,20 @@ final class Testbed implements AutoCloseable {
     /** Starts a new cluster, unless the options name a running one. */
     ClusterConfig start() throws IOException, InterruptedException {
         if (options.running != null) {
-            return ClusterConfig.read(options.running);
+            return withoutTls(ClusterConfig.read(options.running));
         }
         LocalCluster cluster = create();
+        ClusterConfig config = withoutTls(cluster.config());
         cluster.up();
-        return cluster.config();
+        return config;
+    }
+
+    private static ClusterConfig withoutTls(ClusterConfig config) {
+        if (config.usesTls()) {
+            throw new BenchException(
+                    "the benchmarks don't speak TLS. Use a cluster without it; beyond loopback, that takes allow_plaintext_network=true");
+        }
+        return config;
     }
 
     private synchronized LocalCluster create() throws IOException {
