@@ -1,6 +1,7 @@
 package almanac.engine;
 
 import almanac.engine.access.Tenants;
+import almanac.engine.catalog.Draining;
 import almanac.engine.commit.Committer;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
@@ -71,7 +72,8 @@ public final class Engine {
     /** Any thread. */
     public void start() {
         node.scheduler().start("start", () -> {
-            node.members().start(node.catalog()::isFollowing);
+            node.members()
+                    .start(node.catalog()::isFollowing, id -> node.catalog().has(Draining.FAMILY.key(id)));
             node.catalog().start();
             lookups.start();
             compactor.start();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 
 /** Reads and makes cluster.json, with errors meant for an operator. */
@@ -17,7 +18,11 @@ public final class ClusterFiles {
     private ClusterFiles() {}
 
     /** One process on a host. */
-    public record Member(String host, List<Role> roles) {}
+    public record Member(String host, List<Role> roles) {
+        private String kind() {
+            return roles.size() == 1 ? roles.getFirst().label() : "node";
+        }
+    }
 
     public static ClusterConfig read(Path file) {
         if (!Files.isRegularFile(file)) {
@@ -25,6 +30,8 @@ public final class ClusterFiles {
         }
         try {
             return ClusterConfig.read(file.toAbsolutePath().normalize());
+        } catch (IllegalArgumentException e) {
+            throw new ClusterException("can't use " + file + ": " + e.getMessage());
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
@@ -39,12 +46,23 @@ public final class ClusterFiles {
         Map<String, Integer> numbers = new HashMap<>();
         List<NodeConfig> nodes = new ArrayList<>();
         for (Member member : members) {
-            String kind = member.roles().size() == 1 ? member.roles().getFirst().label() : "node";
-            String id = kind + "-" + numbers.merge(kind, 1, Integer::sum);
+            String id = member.kind() + "-" + numbers.merge(member.kind(), 1, Integer::sum);
             nodes.add(ports.computeIfAbsent(member.host(), host -> new Ports(host, firstPort))
                     .assign(id, member.roles(), id));
         }
         return create(dir, nodes, settings);
+    }
+
+    /** A node to add to a cluster. It takes no id whose folder is left from a node that was removed. */
+    static NodeConfig next(ClusterConfig cluster, Member member) {
+        String id = IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> member.kind() + "-" + number)
+                .filter(name ->
+                        cluster.nodes().stream().noneMatch(node -> node.id().equals(name)))
+                .filter(name -> Files.notExists(cluster.folder().resolve(name)))
+                .findFirst()
+                .orElseThrow();
+        return Ports.after(cluster.nodes(), member.host()).assign(id, member.roles(), id);
     }
 
     static ClusterConfig create(Path dir, List<NodeConfig> nodes, Map<String, String> settings) throws IOException {
@@ -52,11 +70,7 @@ public final class ClusterFiles {
             throw new ClusterException(dir + " already holds a cluster; choose another folder");
         }
         ClusterConfig config = new ClusterConfig(dir.toAbsolutePath().normalize(), nodes, settings);
-        for (Role role : Role.values()) {
-            if (config.with(role).isEmpty()) {
-                throw new ClusterException("no node has the role " + role.label() + "; a cluster needs every role");
-            }
-        }
+        config.requireEveryRole();
         for (NodeConfig node : nodes) {
             if (Files.exists(config.folderOf(node))) {
                 throw new ClusterException(config.folderOf(node) + " is left from another cluster. Bring back its "

@@ -39,12 +39,17 @@ public final class LocalCluster {
     private final ClusterConfig config;
 
     /** Processes started here, which are known even before they have claimed their folders. */
-    private final Map<String, Process> started = new ConcurrentHashMap<>();
+    private final Map<String, Process> started;
 
     private boolean retired;
 
     private LocalCluster(ClusterConfig config) {
+        this(config, new ConcurrentHashMap<>());
+    }
+
+    private LocalCluster(ClusterConfig config, Map<String, Process> started) {
         this.config = config;
+        this.started = started;
     }
 
     public static boolean exists(Path dir) {
@@ -75,11 +80,22 @@ public final class LocalCluster {
         return config;
     }
 
+    /** The same processes, under a changed cluster.json. */
+    LocalCluster with(ClusterConfig changed) {
+        return new LocalCluster(changed, started);
+    }
+
+    /** Waits for other commands that start nodes, and keeps them waiting until the result is closed. */
+    FileChannel takeTurn() throws IOException {
+        FileChannel turn = FileChannel.open(
+                config.folder().resolve("up.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        turn.lock();
+        return turn;
+    }
+
     /** Starts the nodes that are not running, waits until all are ready, and returns how many it started. */
     public int up() throws IOException, InterruptedException {
-        try (FileChannel turn = FileChannel.open(
-                config.folder().resolve("up.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-            turn.lock();
+        try (FileChannel _ = takeTurn()) {
             List<NodeConfig> stopped = new ArrayList<>();
             for (NodeConfig node : config.nodes()) {
                 if (process(node).isEmpty()) {
@@ -97,16 +113,20 @@ public final class LocalCluster {
 
     /** Stops every node, by force if it takes long, and returns how many were running. The data stays. */
     public int down() throws IOException, InterruptedException {
+        return stop(config.nodes());
+    }
+
+    int stop(List<NodeConfig> nodes) throws IOException, InterruptedException {
         int running = 0;
-        for (NodeConfig node : config.nodes()) {
+        for (NodeConfig node : nodes) {
             Optional<ProcessHandle> process = process(node);
             process.ifPresent(ProcessHandle::destroy);
             running += process.isPresent() ? 1 : 0;
         }
         long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
-        for (NodeConfig node : config.nodes()) {
+        for (NodeConfig node : nodes) {
             if (!awaitExit(node, deadlineNanos)) {
-                kill(node.id());
+                kill(node);
             }
             Files.deleteIfExists(config.folderOf(node).resolve("pid"));
         }
@@ -156,10 +176,13 @@ public final class LocalCluster {
 
     /** Ends one node with SIGKILL, as a crash would, and waits until it is gone. */
     public void kill(String id) throws IOException, InterruptedException {
-        NodeConfig node = config.node(id);
+        kill(config.node(id));
+    }
+
+    private void kill(NodeConfig node) throws IOException, InterruptedException {
         process(node).ifPresent(ProcessHandle::destroyForcibly);
         if (!awaitExit(node, System.nanoTime() + KILL_TIMEOUT.toNanos())) {
-            throw new ClusterException(id + " is still running after SIGKILL; look for a stuck disk");
+            throw new ClusterException(node.id() + " is still running after SIGKILL; look for a stuck disk");
         }
     }
 
@@ -235,7 +258,7 @@ public final class LocalCluster {
         }
     }
 
-    private void requireRunning(NodeConfig node) throws IOException {
+    void requireRunning(NodeConfig node) throws IOException {
         if (process(node).isEmpty()) {
             Process child = started.get(node.id());
             throw new ClusterException("%s stopped%s while starting. The other nodes are left running. %s"

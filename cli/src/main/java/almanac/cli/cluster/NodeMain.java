@@ -18,7 +18,7 @@ public final class NodeMain {
 
     public static void main(String[] arguments) {
         try {
-            ClusterConfig cluster = ClusterConfig.read(Path.of(arguments[0]));
+            ClusterConfig cluster = ClusterFiles.read(Path.of(arguments[0]));
             run(cluster, cluster.node(arguments[1]));
         } catch (ClusterException | UnsafeNetworkException e) {
             System.err.println("almanac: " + e.getMessage());

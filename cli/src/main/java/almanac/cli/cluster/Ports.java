@@ -4,7 +4,9 @@ import almanac.engine.Role;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +20,7 @@ public final class Ports {
     public static final int DEFAULT_FIRST = 7400;
     static final int MOST_ON_A_HOST = 200;
     static final String LOOPBACK = "127.0.0.1";
+    private static final int CONNECT_MILLIS = 2000;
 
     private final String host;
     private final int first;
@@ -71,23 +74,47 @@ public final class Ports {
                 .orElseThrow(() -> new ClusterException("found no 200 free ports in a row from 10000 to 19999"));
     }
 
-    static void requireFree(NodeConfig node) {
-        Stream.of(
+    /** The ports after the last that a host's nodes have. */
+    static Ports after(List<NodeConfig> nodes, String host) {
+        int first = nodes.stream()
+                .filter(node -> node.host().equals(host))
+                .flatMap(Ports::of)
+                .mapToInt(port -> port + 1)
+                .max()
+                .orElse(nodes.getFirst().url().getPort());
+        return new Ports(host, first);
+    }
+
+    /** Whether the node's HTTP port takes connections. */
+    static boolean isListening(NodeConfig node) {
+        try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(node.host(), node.url().getPort()), CONNECT_MILLIS);
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static Stream<Integer> of(NodeConfig node) {
+        return Stream.of(
                         node.url().getPort(),
                         node.respPort(),
                         node.storePort(),
                         node.bulkPort(),
                         node.pointerPort(),
                         node.raftPort())
-                .filter(Objects::nonNull)
-                .forEach(port -> {
-                    String cause = whyUnusable(node.host(), port);
-                    if (cause != null) {
-                        throw new ClusterException(("%s can't listen on %s:%d (%s). Stop the program that has the port,"
-                                        + " or choose other ports: with --port for a new cluster, or in cluster.json")
-                                .formatted(node.id(), node.host(), port, cause));
-                    }
-                });
+                .filter(Objects::nonNull);
+    }
+
+    static void requireFree(NodeConfig node) {
+        of(node).forEach(port -> {
+            String cause = whyUnusable(node.host(), port);
+            if (cause != null) {
+                throw new ClusterException(("%s can't listen on %s:%d (%s). Stop the program that has the port,"
+                                + " or choose other ports: with --port for a new cluster, or in cluster.json")
+                        .formatted(node.id(), node.host(), port, cause));
+            }
+        });
     }
 
     private static @Nullable String whyUnusable(String host, int port) {

@@ -28,12 +28,16 @@ import picocli.CommandLine.Parameters;
 /** A cluster on separate machines. */
 @Command(
         name = "cluster",
-        description = "Set up a cluster on separate machines.",
+        description = "Set up a cluster on separate machines, and add, remove or restart nodes.",
         subcommands = {
             ClusterCommands.Init.class,
             CertifyCommand.class,
             ClusterCommands.Format.class,
-            ClusterCommands.Force.class
+            ClusterCommands.Force.class,
+            MembershipCommands.Add.class,
+            MembershipCommands.Drain.class,
+            MembershipCommands.Remove.class,
+            MembershipCommands.Restart.class
         },
         footer = "  almanac cluster init --help")
 public final class ClusterCommands {
@@ -100,7 +104,7 @@ public final class ClusterCommands {
                     node.roles().stream().map(Role::label).collect(Collectors.joining(",")));
         }
 
-        private static Member member(String argument) {
+        static Member member(String argument) {
             String[] hostAndRoles = argument.split("=", 2);
             if (hostAndRoles.length < 2) {
                 throw new Failure(Exit.USAGE, "'" + argument + "' is not a node. Write it like db1=pointer,store");

@@ -11,6 +11,7 @@ import almanac.format.KeyHash;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Who is in the cluster and who seems to be alive. This steers work and nothing else: nodes may disagree without harm.
@@ -37,30 +40,33 @@ public final class Members {
 
     private final Scheduler scheduler;
     private final Calls calls;
-    private final Map<Role, List<String>> byRole = new HashMap<>();
+    private final Set<String> watched = new HashSet<>();
+    private volatile Map<Role, List<String>> byRole;
+    private volatile Predicate<String> isDraining = _ -> false;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
 
     public Members(List<Member> members, Scheduler scheduler, Calls calls) {
         this.scheduler = scheduler;
         this.calls = calls;
-        for (Role role : Role.values()) {
-            byRole.put(
-                    role,
-                    members.stream()
-                            .filter(member -> member.roles().contains(role))
-                            .map(Member::id)
-                            .toList());
-        }
+        this.byRole = byRole(members);
     }
 
-    /** Starts watching the others. Committers are watched most closely, because edits wait on them. */
-    public void start(BooleanSupplier isFit) {
+    /** Starts watching the others. Draining nodes get work only when no other is alive. */
+    public void start(BooleanSupplier isFit, Predicate<String> isDraining) {
+        this.isDraining = isDraining;
         calls.answer(Ping.class, _ -> isFit.getAsBoolean());
-        Map<String, Integer> pauses = new TreeMap<>();
-        with(Role.SERVE).forEach(node -> pauses.put(node, 1000));
-        with(Role.BUILD).forEach(node -> pauses.put(node, 400));
-        with(Role.COMMIT).forEach(node -> pauses.put(node, 150));
-        pauses.forEach((node, pause) -> Tasks.repeat(scheduler, "ping " + node, pause, () -> ping(node)));
+        watch();
+    }
+
+    /** Takes in a new list of nodes. A newcomer counts as down until it has answered. Tasks only. */
+    public void replace(List<Member> members) {
+        Map<Role, List<String>> next = byRole(members);
+        Stream.of(Role.SERVE, Role.BUILD, Role.COMMIT)
+                .flatMap(role -> requireNonNull(next.get(role)).stream())
+                .filter(node -> !watched.contains(node))
+                .forEach(down::add);
+        byRole = next;
+        watch();
     }
 
     public List<String> with(Role role) {
@@ -76,6 +82,7 @@ public final class Members {
         long workHash = RANKING.of(work.getBytes(UTF_8));
         List<String> nodes = new ArrayList<>(with(role));
         nodes.sort(Comparator.comparingLong(node -> mix(workHash + node.hashCode() * 0x9E3779B97F4A7C15L)));
+        nodes.sort(Comparator.comparing(isDraining::test));
         return liveFirst(nodes);
     }
 
@@ -103,6 +110,32 @@ public final class Members {
             done = scheduler.awaitDone(reply, 100);
         }
         return scheduler.await(reply);
+    }
+
+    /** Committers are watched most closely, because edits wait on them. */
+    private void watch() {
+        Map<String, Integer> pauses = new TreeMap<>();
+        with(Role.SERVE).forEach(node -> pauses.put(node, 1000));
+        with(Role.BUILD).forEach(node -> pauses.put(node, 400));
+        with(Role.COMMIT).forEach(node -> pauses.put(node, 150));
+        pauses.forEach((node, pause) -> {
+            if (watched.add(node)) {
+                Tasks.repeat(scheduler, "ping " + node, pause, () -> ping(node));
+            }
+        });
+    }
+
+    private static Map<Role, List<String>> byRole(List<Member> members) {
+        Map<Role, List<String>> byRole = new HashMap<>();
+        for (Role role : Role.values()) {
+            byRole.put(
+                    role,
+                    members.stream()
+                            .filter(member -> member.roles().contains(role))
+                            .map(Member::id)
+                            .toList());
+        }
+        return byRole;
     }
 
     private void ping(String node) {

@@ -3,6 +3,7 @@ package almanac.server.config;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Role;
+import almanac.engine.Sha256;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -44,8 +46,12 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
             List<NodeConfig> nodes,
             @Nullable Map<String, String> settings) {}
 
-    /** With TLS on, every url is https. */
+    /** Refuses bad settings. With TLS on, every url is https. */
     public ClusterConfig {
+        settings.forEach(KnownSettings::check);
+        if (nodes.stream().map(NodeConfig::id).distinct().count() < nodes.size()) {
+            throw new IllegalArgumentException("two nodes in " + FILE + " have the same id");
+        }
         if (isOn(settings, TLS)) {
             nodes = nodes.stream().map(NodeConfig::withHttps).toList();
         }
@@ -84,6 +90,22 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         return nodes.stream().filter(node -> node.has(role)).toList();
     }
 
+    /** With a bucket, store nodes are not needed. */
+    public void requireEveryRole() {
+        for (Role role : Role.values()) {
+            if (with(role).isEmpty() && !(role == Role.STORE && settings.containsKey("s3_bucket"))) {
+                throw new IllegalArgumentException(
+                        "no node has the role " + role.label() + "; a cluster needs every role");
+            }
+        }
+    }
+
+    /** The same on all nodes whose files say the same. */
+    public String digest() {
+        String text = JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, new TreeMap<>(settings)));
+        return HexFormat.of().formatHex(Sha256.of(text), 0, 8);
+    }
+
     /** The folder that holds all of a node's state. Each role keeps its own in a subfolder. */
     public Path folderOf(NodeConfig node) {
         return folder.resolve(node.dir());
@@ -103,11 +125,7 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
     }
 
     private static boolean isOn(Map<String, String> settings, String name) {
-        return switch (settings.getOrDefault(name, "false")) {
-            case "true" -> true;
-            case "false" -> false;
-            default -> throw new IllegalArgumentException("the setting " + name + " must be true or false");
-        };
+        return Boolean.parseBoolean(settings.get(name));
     }
 
     public String adminToken() {

@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
-import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpServerRequest;
@@ -19,13 +19,13 @@ final class Forwarder {
     private static final int CONNECT_ATTEMPTS = 8;
     private static final long RECONNECT_MILLIS = 250;
 
-    private final ClusterConfig cluster;
+    private final Roster roster;
     private final PeerNetwork network;
     private final Engine engine;
     private final HttpClientAgent client;
 
-    Forwarder(ClusterConfig cluster, PeerNetwork network, Engine engine) {
-        this.cluster = cluster;
+    Forwarder(Roster roster, PeerNetwork network, Engine engine) {
+        this.roster = roster;
         this.network = network;
         this.engine = engine;
         client = PeerNetwork.eventLoops(2)
@@ -53,7 +53,7 @@ final class Forwarder {
         if (builder.equals(engine.node().id())) {
             return here.get();
         }
-        NodeConfig node = cluster.node(builder);
+        NodeConfig node = roster.current().node(builder);
         HttpServerRequest request = exchange.request;
         String uri = request.query() == null ? request.path() : request.path() + "?" + request.query();
         return client.request(network.request(

@@ -9,8 +9,8 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.access.Grant;
 import almanac.engine.access.Grant.Access;
-import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Context;
@@ -48,17 +48,17 @@ public final class HttpApi {
     private final Forwarder forwarder;
     private final Routes routes;
 
-    public HttpApi(ClusterConfig cluster, NodeConfig self, PeerNetwork network, Engine engine, Operations operations) {
+    public HttpApi(Roster roster, NodeConfig self, PeerNetwork network, Engine engine, Operations operations) {
         this.self = self;
         this.network = network;
         this.engine = engine;
         this.operations = operations;
-        capacity = new Capacity(engine, 1000 * cluster.setting("stall_seconds", 60));
-        forwarder = new Forwarder(cluster, network, engine);
-        routes = new Routes(routes(cluster, engine, operations));
+        capacity = new Capacity(engine, 1000 * roster.atStart().setting("stall_seconds", 60));
+        forwarder = new Forwarder(roster, network, engine);
+        routes = new Routes(routes(roster, engine, operations));
     }
 
-    static List<Route> routes(ClusterConfig cluster, Engine engine, Operations operations) {
+    static List<Route> routes(Roster roster, Engine engine, Operations operations) {
         return Stream.of(
                         new LookupRoutes(engine).routes(),
                         new EditRoutes(engine).routes(),
@@ -67,7 +67,7 @@ public final class HttpApi {
                         new HistoryRoutes(engine).routes(),
                         new AccessRoutes(engine).routes(),
                         new QuotaRoutes(engine).routes(),
-                        new NodeRoutes(cluster, engine, operations).routes(),
+                        new NodeRoutes(roster, engine, operations).routes(),
                         new StaticFiles().routes())
                 .flatMap(List::stream)
                 .toList();

@@ -16,7 +16,7 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Tasks;
-import almanac.server.config.ClusterConfig;
+import almanac.server.config.Roster;
 import io.vertx.core.http.HttpMethod;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,12 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeRoutes {
     private static final long BARRIER_MILLIS = 500;
 
-    private final ClusterConfig cluster;
+    private final Roster roster;
     private final Engine engine;
     private final Operations operations;
 
-    NodeRoutes(ClusterConfig cluster, Engine engine, Operations operations) {
-        this.cluster = cluster;
+    NodeRoutes(Roster roster, Engine engine, Operations operations) {
+        this.roster = roster;
         this.engine = engine;
         this.operations = operations;
     }
@@ -88,7 +88,7 @@ final class NodeRoutes {
     }
 
     private List<Map<String, Object>> nodes() {
-        return cluster.with(Role.SERVE).stream()
+        return roster.current().with(Role.SERVE).stream()
                 .map(node -> fields("id", node.id(), "url", node.url(), "resp_port", node.respPort()))
                 .toList();
     }

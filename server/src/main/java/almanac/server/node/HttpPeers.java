@@ -18,10 +18,10 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ final class HttpPeers implements Peers {
     private final Vertx vertx;
     private final Context context;
     private final HttpClient client;
-    private final Map<String, Link> links = new HashMap<>();
+    private final Map<String, Link> links = new ConcurrentHashMap<>();
 
     HttpPeers(ClusterConfig cluster, PeerNetwork network, Vertx vertx) {
         this.network = network;
@@ -65,7 +65,15 @@ final class HttpPeers implements Peers {
                         .setHttp2ConnectionWindowSize(WINDOW_BYTES)
                         .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)),
                 new PoolOptions().setHttp2MaxSize(1).setMaxWaitQueueSize(MAX_WAITING));
-        cluster.nodes().forEach(node -> links.put(node.id(), new Link(node)));
+        learn(cluster);
+    }
+
+    /** Takes in a new list of nodes. Any thread. */
+    void learn(ClusterConfig cluster) {
+        for (NodeConfig node : cluster.nodes()) {
+            links.compute(node.id(), (_, known) -> known != null && known.node.equals(node) ? known : new Link(node));
+        }
+        links.values().removeIf(link -> !cluster.nodes().contains(link.node));
     }
 
     /** Answers a call from another node. */

@@ -2,14 +2,15 @@ package almanac.server.node;
 
 import almanac.engine.Engine;
 import almanac.engine.Role;
+import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.commit.Committer;
 import almanac.engine.serve.Copies;
 import almanac.engine.upload.Upload;
-import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import almanac.server.pointer.PointerService;
 import almanac.server.store.StoreService;
 import java.util.HashMap;
@@ -36,19 +37,19 @@ final class NodeStatus {
     /** {@code details} has a part for each role. */
     record Report(boolean ready, long freeBytes, long revision, Map<String, Object> details) {}
 
-    private final ClusterConfig cluster;
+    private final Roster roster;
     private final NodeConfig self;
     private final Engine engine;
     private final @Nullable PointerService pointer;
     private final @Nullable StoreService store;
 
     NodeStatus(
-            ClusterConfig cluster,
+            Roster roster,
             NodeConfig self,
             Engine engine,
             @Nullable PointerService pointer,
             @Nullable StoreService store) {
-        this.cluster = cluster;
+        this.roster = roster;
         this.self = self;
         this.engine = engine;
         this.pointer = pointer;
@@ -63,6 +64,7 @@ final class NodeStatus {
     /** Tasks only. */
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
+        details.put("config", config());
         if (pointer != null) {
             details.put("pointer", pointer.status());
         }
@@ -81,14 +83,15 @@ final class NodeStatus {
         if (copies != null) {
             details.put("serve", serving(copies));
         }
-        long freeBytes = cluster.folderOf(self).toFile().getUsableSpace();
+        long freeBytes = roster.atStart().folderOf(self).toFile().getUsableSpace();
         return new Report(isReady(), freeBytes, engine.node().catalog().revision(), details);
     }
 
     /** Tasks only. */
     Map<String, Object> ofCluster() {
         Map<String, CompletableFuture<Report>> asked = new LinkedHashMap<>();
-        cluster.nodes()
+        roster.current()
+                .nodes()
                 .forEach(node -> asked.put(node.id(), engine.node().calls().send(node.id(), new Ask(), ASK_MILLIS)));
         Map<String, Report> reports = new HashMap<>();
         asked.forEach((id, report) -> {
@@ -100,11 +103,23 @@ final class NodeStatus {
         return engine.node().compute(() -> describe(reports));
     }
 
+    /** The counts are of the lists that this node started with, and still uses. */
+    private Map<String, Object> config() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("digest", roster.current().digest());
+        status.put("needs_restart", roster.needsRestart());
+        status.put("store_nodes", roster.atStart().with(Role.STORE).size());
+        status.put("pointer_nodes", roster.atStart().with(Role.POINTER).size());
+        return status;
+    }
+
     private Map<String, Object> describe(Map<String, Report> reports) {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put(
                 "nodes",
-                cluster.nodes().stream().map(node -> describe(node, reports)).toList());
+                roster.current().nodes().stream()
+                        .map(node -> describe(node, reports))
+                        .toList());
         status.put(
                 "uploads",
                 engine.node().catalog().stream(Upload.FAMILY, "", "")
@@ -123,6 +138,7 @@ final class NodeStatus {
         status.put("url", node.url().toString());
         status.put("up", report != null);
         status.put("ready", report != null && report.ready());
+        status.put("draining", engine.node().catalog().has(Draining.FAMILY.key(node.id())));
         status.put(
                 "safe_to_stop",
                 report == null || node.roles().stream().allMatch(role -> canSpare(node, role, reports)));

@@ -5,13 +5,13 @@ import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.Sha256;
-import almanac.engine.cluster.Member;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Limit;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import almanac.server.copy.CopyFolder;
 import almanac.server.http.HttpApi;
 import almanac.server.net.PeerNetwork;
@@ -60,16 +60,15 @@ public final class RunningNode implements AutoCloseable {
         StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
 
         ObjectStore store = ObjectStores.open(cluster, network);
+        HttpPeers peers = new HttpPeers(cluster, network, PeerNetwork.eventLoops(1));
         Node shared = Node.of(
                 self.id(),
-                cluster.nodes().stream()
-                        .map(node -> new Member(node.id(), node.roles()))
-                        .toList(),
+                Roster.members(cluster),
                 settings(cluster),
                 new TaskScheduler(Math.clamp(cores / 2, 2, 16)),
                 store,
                 new RemotePointerStore(cluster, network),
-                new HttpPeers(cluster, network, PeerNetwork.eventLoops(1)));
+                peers);
         RowSorter sorter = null;
         if (self.has(Role.BUILD)) {
             int threads = (int) cluster.setting("build_threads", Math.max(2, cores * 5 / 8));
@@ -80,11 +79,16 @@ public final class RunningNode implements AutoCloseable {
                 ? new CopyFolder(folder.resolve("copies"), store, Math.clamp(cores / 4, 2, 6))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
-        NodeStatus status = new NodeStatus(cluster, self, engine, pointerService, storeService);
+        Roster roster = own(new Roster(cluster, self.id()));
+        NodeStatus status = new NodeStatus(roster, self, engine, pointerService, storeService);
         engine.start();
+        roster.follow(changed -> {
+            peers.learn(changed);
+            shared.scheduler().start("members", () -> shared.members().replace(Roster.members(changed)));
+        });
 
         int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
-        new HttpApi(cluster, self, network, engine, new NodeOperations(engine, network, status))
+        new HttpApi(roster, self, network, engine, new NodeOperations(engine, network, status))
                 .listen(PeerNetwork.eventLoops(loops), loops);
         if (self.has(Role.SERVE)) {
             int respLoops = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
@@ -107,12 +111,7 @@ public final class RunningNode implements AutoCloseable {
     private static Map<Limit, Long> tenantLimits(ClusterConfig cluster) {
         Map<Limit, Long> limits = new EnumMap<>(Limit.class);
         for (Limit limit : Limit.values()) {
-            long value = cluster.setting(limit.setting(), limit.standard());
-            if (value < limit.least()) {
-                throw new IllegalArgumentException(
-                        "the setting " + limit.setting() + " must be at least " + limit.least());
-            }
-            limits.put(limit, value);
+            limits.put(limit, cluster.setting(limit.setting(), limit.standard()));
         }
         return limits;
     }

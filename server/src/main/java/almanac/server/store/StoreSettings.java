@@ -24,20 +24,12 @@ record StoreSettings(
                 .max(Long::compare)
                 .orElse(1L);
         return new StoreSettings(
-                within(cluster, "store_capacity_bytes", Long.MAX_VALUE, Long.MAX_VALUE),
-                (int) within(cluster, "store_log_file_bytes", 32 << 20, 1 << 30),
-                within(cluster, "store_sync_slice_mib", 2, 1024) << 20,
-                (int) within(cluster, "store_bulk_syncs", Math.ceilDiv(4, neighbours), 64),
-                within(cluster, "store_scrub_mib_per_second", 16, 1 << 20) << 20,
-                within(cluster, "store_scrub_pause_millis", 3_600_000, Integer.MAX_VALUE),
-                within(cluster, "store_repair_millis", 1000, 60_000));
-    }
-
-    private static long within(ClusterConfig cluster, String name, long otherwise, long max) {
-        long value = cluster.setting(name, otherwise);
-        if (value < 1 || value > max) {
-            throw new IllegalArgumentException("the setting " + name + " must be from 1 to " + max);
-        }
-        return value;
+                cluster.setting("store_capacity_bytes", Long.MAX_VALUE),
+                (int) cluster.setting("store_log_file_bytes", 32 << 20),
+                cluster.setting("store_sync_slice_mib", 2) << 20,
+                (int) cluster.setting("store_bulk_syncs", Math.ceilDiv(4, neighbours)),
+                cluster.setting("store_scrub_mib_per_second", 16) << 20,
+                cluster.setting("store_scrub_pause_millis", 3_600_000),
+                cluster.setting("store_repair_millis", 1000));
     }
 }

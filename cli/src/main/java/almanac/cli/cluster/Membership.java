@@ -1,0 +1,166 @@
+package almanac.cli.cluster;
+
+import almanac.engine.Role;
+import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Placement;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Adds, drains, removes and restarts the nodes of a running cluster, one change at a time. */
+public final class Membership implements AutoCloseable {
+    private final FileChannel turn;
+    private final ClusterConfig cluster;
+    private final Machines machines;
+    private final Watch watch;
+    private final OperatorMap map;
+    private final Consumer<String> log;
+    private final boolean force;
+
+    /** With {@code force} it goes ahead although lookups will fail. On separate machines, {@code log} gives orders. */
+    public Membership(LocalCluster processes, Consumer<String> log, boolean force) throws IOException {
+        this.turn = processes.takeTurn();
+        this.cluster = ClusterFiles.read(processes.config().folder().resolve(ClusterConfig.FILE));
+        this.machines = processes.isOnThisMachine() ? new Machines.Local(processes, log) : new Machines.Remote(log);
+        this.watch = new Watch(cluster, machines.patience(), log);
+        this.map = new OperatorMap(cluster, PeerNetwork.forOperator(cluster));
+        this.log = log;
+        this.force = force;
+    }
+
+    /** Returns once the new node is ready, and every other knows of it. */
+    public NodeConfig add(ClusterFiles.Member member) throws IOException, InterruptedException {
+        NodeConfig node = ClusterFiles.next(cluster, member);
+        if (machines instanceof Machines.Local && !node.host().equals(Ports.LOOPBACK)) {
+            throw new ClusterException("this cluster listens on loopback, where " + node.host() + " can't reach it");
+        }
+        List<NodeConfig> nodes = new ArrayList<>(cluster.nodes());
+        nodes.add(node);
+        ClusterConfig next = new ClusterConfig(cluster.folder(), nodes, cluster.settings());
+        Rollout rollout = check(next, node);
+        if (machines instanceof Machines.Local) {
+            Ports.requireFree(node);
+        }
+        apply(next, rollout);
+        return next.node(node.id());
+    }
+
+    /** Returns once the node holds no copy and runs no upload. It gets no new work while another node can take it. */
+    public void drain(String id) throws IOException, InterruptedException {
+        NodeConfig node = cluster.node(id);
+        Set<String> draining = map.read().of(Draining.FAMILY).keySet();
+        for (Role role : node.roles()) {
+            if (cluster.with(role).stream().allMatch(other -> other.equals(node) || draining.contains(other.id()))) {
+                throw new ClusterException(
+                        "no other node can take on the role %s from %s. Add one first".formatted(role.label(), id));
+            }
+        }
+        map.set(Draining.FAMILY, id, new Draining(System.currentTimeMillis()));
+        if (node.has(Role.SERVE)) {
+            watch.await(
+                    id + " holds no copies", () -> holders().values().stream().noneMatch(nodes -> nodes.contains(id)));
+        }
+        if (node.has(Role.BUILD)) {
+            watch.await(
+                    id + " has finished its uploads",
+                    () -> watch.seenBy(node)
+                                    .of(node)
+                                    .at("/build/running_uploads")
+                                    .asInt(0)
+                            == 0);
+        }
+    }
+
+    public void cancelDrain(String id) {
+        map.set(Draining.FAMILY, cluster.node(id).id(), null);
+    }
+
+    /** Drains the node, takes it out of the cluster and stops it. It may be dead already. Its folder stays. */
+    public NodeConfig remove(String id) throws IOException, InterruptedException {
+        NodeConfig node = cluster.node(id);
+        List<NodeConfig> nodes = new ArrayList<>(cluster.nodes());
+        nodes.remove(node);
+        ClusterConfig next = new ClusterConfig(cluster.folder(), nodes, cluster.settings());
+        for (Role role : List.of(Role.STORE, Role.POINTER)) {
+            if (node.has(role) && next.with(role).size() < 3 && !force) {
+                throw new ClusterException(("with fewer than 3 %s nodes the cluster won't survive the loss of one."
+                                + " Add another first, or add --force")
+                        .formatted(role.label()));
+            }
+        }
+        Rollout rollout = check(next, node);
+        drain(id);
+        apply(next, rollout);
+        if (Ports.isListening(node) || machines instanceof Machines.Local) {
+            machines.stop(next, List.of(node));
+            watch.await(id + " has stopped", () -> !Ports.isListening(node));
+        }
+        try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
+            remaining.set(Draining.FAMILY, id, null);
+        }
+        return node;
+    }
+
+    /** Starts the nodes that are stopped, and restarts the others, or those that need it. Returns the restarted. */
+    public List<NodeConfig> restart(boolean onlyChanged) throws IOException, InterruptedException {
+        Rollout rollout = new Rollout(cluster, machines, watch, log, force);
+        // A change that is half done is finished in any case: until then the map may be out of reach.
+        if (!onlyChanged) {
+            rollout.requireLookupsSurvive(false, holders());
+        }
+        return rollout.run(!onlyChanged);
+    }
+
+    /** A change starts from a whole cluster: two changes of the stores or the pointers at once could lose data. */
+    private Rollout check(ClusterConfig next, NodeConfig changed) {
+        next.requireEveryRole();
+        NodeConfig witness =
+                cluster.nodes().stream().filter(Ports::isListening).findFirst().orElse(changed);
+        Watch.Status status = watch.seenBy(witness);
+        for (NodeConfig node : cluster.nodes()) {
+            if (node.equals(changed)) {
+                continue;
+            }
+            // A store node that restarted waits for a lost peer, which is then to be removed.
+            boolean fit =
+                    status.says(node, changed.has(Role.STORE) && cluster.nodes().contains(changed) ? "up" : "ready");
+            if (!fit || status.of(node).at("/config/needs_restart").asBoolean(false)) {
+                throw new ClusterException(node.id() + (fit ? " has yet to take in the last change" : " is not ready")
+                        + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");
+            }
+        }
+        Rollout rollout = new Rollout(next, machines, watch, log, force);
+        if (changed.has(Role.STORE) || changed.has(Role.POINTER)) {
+            rollout.requireLookupsSurvive(changed.has(Role.POINTER), holders());
+        }
+        return rollout;
+    }
+
+    private void apply(ClusterConfig next, Rollout rollout) throws IOException, InterruptedException {
+        next.write();
+        machines.distribute(next);
+        rollout.run(false);
+    }
+
+    /** Of the tables that exist or are being made. */
+    private Map<String, List<String>> holders() {
+        Map<String, List<String>> holders = new TreeMap<>();
+        map.read().of(Placement.FAMILY).forEach((table, placement) -> holders.put(table, placement.holders()));
+        return holders;
+    }
+
+    @Override
+    public void close() throws IOException {
+        map.close();
+        turn.close();
+    }
+}

@@ -1,0 +1,167 @@
+package almanac.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Brings a running cluster into line with its cluster.json, restarting one node at a time. It works from what the nodes
+ * report and keeps no state, so it finishes an interrupted change too.
+ */
+final class Rollout {
+    /** With fewer nodes than this, none of the role is ever safe to stop. */
+    private static final Map<Role, Integer> FEWEST_WITH_A_SPARE =
+            Map.of(Role.POINTER, 3, Role.STORE, 3, Role.COMMIT, 2, Role.BUILD, 2, Role.SERVE, 2);
+
+    private final ClusterConfig cluster;
+    private final Machines machines;
+    private final Watch watch;
+    private final Consumer<String> log;
+    private final boolean force;
+
+    /** With {@code force} it restarts serving nodes although lookups will fail. */
+    Rollout(ClusterConfig cluster, Machines machines, Watch watch, Consumer<String> log, boolean force) {
+        this.cluster = cluster;
+        this.machines = machines;
+        this.watch = watch;
+        this.log = log;
+        this.force = force;
+    }
+
+    /** Restarts all nodes, or only those that report {@code needs_restart}. Returns those that it restarted. */
+    List<NodeConfig> run(boolean all) throws IOException, InterruptedException {
+        Map<NodeConfig, JsonNode> running = new LinkedHashMap<>();
+        for (NodeConfig node : cluster.nodes()) {
+            if (Ports.isListening(node)) {
+                running.put(node, statusOnceRead(node));
+            }
+        }
+        machines.start(
+                cluster,
+                cluster.nodes().stream()
+                        .filter(node -> !running.containsKey(node))
+                        .toList());
+        List<NodeConfig> due = inOrder(running, all);
+
+        boolean votersChange = due.stream()
+                .anyMatch(node ->
+                        node.has(Role.POINTER) && startedWith(running.get(node), Role.POINTER) != count(Role.POINTER));
+        List<NodeConfig> together = votersChange ? cluster.with(Role.POINTER) : List.of();
+        // Every node must know of whichever member comes to lead.
+        boolean pointersLast = votersChange && grows(running, Role.POINTER);
+        restart(pointersLast ? List.of() : together);
+        for (NodeConfig node : due) {
+            if (!together.contains(node)) {
+                // One that isn't ready may be waiting for the very node that is being removed.
+                if (watch.seenBy(node).says(node, "ready")) {
+                    awaitSafeToStop(node, pointersLast ? together : List.of());
+                }
+                restart(List.of(node));
+            }
+        }
+        restart(pointersLast ? together : List.of());
+        awaitReady(cluster.nodes());
+        return due;
+    }
+
+    /** The cleaner's listing must meet every writer's majority, so builders use the longer list of stores the longest. */
+    private List<NodeConfig> inOrder(Map<NodeConfig, JsonNode> running, boolean all) {
+        boolean buildersFirst = grows(running, Role.STORE);
+        return running.entrySet().stream()
+                .filter(node ->
+                        all || node.getValue().at("/config/needs_restart").asBoolean(false))
+                .sorted(Comparator.comparing((Map.Entry<NodeConfig, JsonNode> node) ->
+                                node.getValue().path("ready").asBoolean(false))
+                        .thenComparing(node -> node.getKey().has(Role.BUILD) != buildersFirst)
+                        .thenComparing(node -> !node.getKey().has(Role.STORE)))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean grows(Map<NodeConfig, JsonNode> running, Role role) {
+        return running.values().stream().anyMatch(status -> startedWith(status, role) < count(role));
+    }
+
+    private static int startedWith(@Nullable JsonNode status, Role role) {
+        return requireNonNull(status).at("/config/" + role.label() + "_nodes").asInt(0);
+    }
+
+    /** Refuses a restart during which some table would have no copy. */
+    void requireLookupsSurvive(boolean pointersChange, Map<String, List<String>> holders) {
+        if (force) {
+            return;
+        }
+        holders.forEach((table, nodes) -> {
+            if (nodes.size() < 2) {
+                throw new ClusterException("this restarts nodes, and " + table + " has only one copy, so its lookups"
+                        + " would fail meanwhile. Give it more copies, or add --force");
+            }
+        });
+        if (pointersChange && cluster.with(Role.POINTER).stream().anyMatch(node -> node.has(Role.SERVE))) {
+            throw new ClusterException("this stops all pointer nodes at once, and some of them serve, so lookups might"
+                    + " fail meanwhile. To go ahead, add --force");
+        }
+    }
+
+    private JsonNode statusOnceRead(NodeConfig node) throws IOException, InterruptedException {
+        JsonNode[] status = new JsonNode[1];
+        watch.await(node.id() + " has read this cluster.json", () -> {
+            status[0] = watch.seenBy(node).of(node);
+            return status[0].at("/config/digest").asString("").equals(cluster.digest());
+        });
+        return status[0];
+    }
+
+    /** {@code pending} nodes can't all be ready before their own restart. */
+    private void awaitSafeToStop(NodeConfig node, List<NodeConfig> pending) throws IOException, InterruptedException {
+        awaitReady(cluster.nodes().stream()
+                .filter(other -> !pending.contains(other))
+                .toList());
+        boolean neverSafe = node.roles().stream()
+                .anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0)
+                        || (role == Role.STORE && pending.stream().anyMatch(other -> other.has(role))));
+        if (neverSafe) {
+            log.accept("Too few nodes can stand in for " + node.id() + ", so writes may wait while it restarts.");
+        } else if (!(force && node.has(Role.SERVE))) {
+            watch.await(node.id() + " is safe to stop", () -> watch.seenBy(node).says(node, "safe_to_stop"));
+        }
+    }
+
+    private void restart(List<NodeConfig> nodes) throws IOException, InterruptedException {
+        machines.stop(cluster, nodes);
+        for (NodeConfig node : nodes) {
+            watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
+        }
+        machines.start(cluster, nodes);
+        awaitReady(nodes);
+    }
+
+    private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
+        if (nodes.isEmpty()) {
+            return;
+        }
+        Watch.Status known = watch.seenBy(nodes.getFirst());
+        for (NodeConfig node : nodes) {
+            if (!known.says(node, "ready")) {
+                watch.await(node.id() + " is ready", () -> {
+                    machines.requireRunning(cluster, node);
+                    return watch.seenBy(node).says(node, "ready");
+                });
+            }
+        }
+    }
+
+    private int count(Role role) {
+        return cluster.with(role).size();
+    }
+}

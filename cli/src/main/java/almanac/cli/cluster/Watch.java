@@ -1,0 +1,88 @@
+package almanac.cli.cluster;
+
+import almanac.client.Almanac;
+import almanac.client.Authorities;
+import almanac.client.ClientOptions;
+import almanac.client.UnavailableException;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Reads the cluster's status, and waits for conditions on it. */
+final class Watch {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration REMARK_AFTER = Duration.ofSeconds(10);
+    private static final ClientOptions BRIEF = ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(3));
+
+    /** Each node's entry in a status. One that isn't there has every field missing. */
+    record Status(JsonNode json) {
+        JsonNode of(NodeConfig node) {
+            return json.path("nodes")
+                    .valueStream()
+                    .filter(entry -> entry.path("id").asString("").equals(node.id()))
+                    .findFirst()
+                    .orElse(MissingNode.getInstance());
+        }
+
+        boolean says(NodeConfig node, String flag) {
+            return of(node).path(flag).asBoolean(false);
+        }
+    }
+
+    interface Condition {
+        boolean holds() throws IOException;
+    }
+
+    private final String adminToken;
+    private final ClientOptions options;
+    private final Duration patience;
+    private final Consumer<String> log;
+    private final Map<URI, Almanac> clients = new HashMap<>();
+
+    Watch(ClusterConfig cluster, Duration patience, Consumer<String> log) throws IOException {
+        this.adminToken = cluster.adminToken();
+        this.options = cluster.usesTls() ? BRIEF.withTls(Authorities.in(TlsFiles.authoritiesOf(cluster))) : BRIEF;
+        this.patience = patience;
+        this.log = log;
+    }
+
+    /** The cluster as one node sees it. Empty if that node doesn't answer. */
+    Status seenBy(NodeConfig node) {
+        try {
+            if (Ports.isListening(node)) {
+                return new Status(
+                        clients.computeIfAbsent(node.url(), url -> Almanac.connect(List.of(url), adminToken, options))
+                                .status());
+            }
+        } catch (UnavailableException _) {
+            // As good as down.
+        }
+        return new Status(MissingNode.getInstance());
+    }
+
+    void await(String what, Condition condition) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        boolean remarked = false;
+        while (!condition.holds()) {
+            long waitedNanos = System.nanoTime() - startNanos;
+            if (waitedNanos > patience.toNanos()) {
+                throw new ClusterException("gave up waiting until " + what + ". See `almanac status`, mend the cause,"
+                        + " and finish with `almanac cluster restart --changed`");
+            }
+            if (!remarked && waitedNanos > REMARK_AFTER.toNanos()) {
+                log.accept("Waiting until " + what);
+                remarked = true;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package almanac.cli.operate;
+
+import almanac.cli.cluster.Membership;
+import almanac.cli.terminal.ClusterFolder;
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Output;
+import almanac.cli.terminal.Text;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Changes to the nodes of a running cluster. */
+final class MembershipCommands {
+    private static final String GUIDED = "On separate machines it tells you each step, and waits to see it done.";
+
+    private MembershipCommands() {}
+
+    abstract static class Change implements Callable<Integer> {
+        @Mixin
+        ClusterFolder folder = new ClusterFolder();
+
+        @Option(names = "--force", description = "Go ahead although lookups may fail or too few nodes are left.")
+        boolean force;
+
+        @Mixin
+        Output output = new Output();
+
+        abstract void apply(Membership membership) throws IOException, InterruptedException;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            try (Membership membership = new Membership(folder.running(), Change::tell, force)) {
+                apply(membership);
+            }
+            return Exit.OK.code();
+        }
+
+        /** The steps are shown beside --json too, since they may be orders. */
+        private static void tell(String step) {
+            System.err.println(step);
+        }
+    }
+
+    @Command(
+            name = "add",
+            description = {
+                "Add a node to a running cluster.",
+                "A store or pointer node takes a rolling restart; the other roles take none. " + GUIDED
+            },
+            footer = {"  almanac cluster add serve", "  almanac cluster add --dir prod db4=store"})
+    static final class Add extends Change {
+        @Parameters(paramLabel = "[HOST=]ROLE[,ROLE]", description = "Its roles, and its host unless that is this one.")
+        String member = "";
+
+        @Override
+        void apply(Membership membership) throws IOException, InterruptedException {
+            NodeConfig node =
+                    membership.add(ClusterCommands.Init.member(member.contains("=") ? member : "127.0.0.1=" + member));
+            output.result(
+                    Map.of("node", node.id(), "url", node.url().toString()),
+                    () -> "Added " + node.id() + " at " + node.url());
+        }
+    }
+
+    @Command(
+            name = "drain",
+            description = {
+                "Move a node's copies, commits and uploads to other nodes, and wait until that is done.",
+                "It keeps running, and keeps its objects and its vote. Only `remove` moves those."
+            },
+            footer = {"  almanac cluster drain serve-2", "  almanac cluster drain serve-2 --cancel"})
+    static final class Drain extends Change {
+        @Parameters(paramLabel = "ID", description = "The node.")
+        String id = "";
+
+        @Option(names = "--cancel", description = "Give the node work again.")
+        boolean cancel;
+
+        @Override
+        void apply(Membership membership) throws IOException, InterruptedException {
+            if (cancel) {
+                membership.cancelDrain(id);
+            } else {
+                membership.drain(id);
+            }
+            output.result(
+                    Map.of("node", id, "draining", !cancel),
+                    () -> cancel ? id + " takes work again." : id + " is drained.");
+        }
+    }
+
+    @Command(
+            name = "remove",
+            description = {
+                "Drain a node, take it out of the cluster and stop it. It may be dead already.",
+                "A store or pointer node takes a rolling restart. " + GUIDED
+            },
+            footer = "  almanac cluster remove serve-2")
+    static final class Remove extends Change {
+        @Parameters(paramLabel = "ID", description = "The node.")
+        String id = "";
+
+        @Override
+        void apply(Membership membership) throws IOException, InterruptedException {
+            NodeConfig node = membership.remove(id);
+            output.result(
+                    Map.of("node", id),
+                    () -> "Removed " + id + ". Its folder, " + node.dir() + ", is yours to delete.");
+        }
+    }
+
+    @Command(
+            name = "restart",
+            description = {"Restart the nodes one at a time, each once it is safe to stop.", GUIDED},
+            footer = {"  almanac cluster restart", "  almanac cluster restart --changed"})
+    static final class Restart extends Change {
+        @Option(
+                names = "--changed",
+                description = "Only the nodes that cluster.json has changed for. It finishes an interrupted change.")
+        boolean onlyChanged;
+
+        @Override
+        void apply(Membership membership) throws IOException, InterruptedException {
+            List<String> ids =
+                    membership.restart(onlyChanged).stream().map(NodeConfig::id).toList();
+            output.result(Map.of("restarted", ids), () -> "Restarted " + Text.count(ids.size(), "node") + ".");
+        }
+    }
+}

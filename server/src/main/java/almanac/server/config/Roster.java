@@ -1,0 +1,89 @@
+package almanac.server.config;
+
+import almanac.engine.Role;
+import almanac.engine.cluster.Member;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A running node's view of cluster.json, which it reads again every second. Nodes that serve, commit or build come and go
+ * at once, since nodes may disagree about those without harm. All else takes a restart. Any thread.
+ */
+public final class Roster implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+
+    private final ClusterConfig atStart;
+    private final String self;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("roster").daemon().factory());
+    private volatile ClusterConfig current;
+    private boolean unreadable;
+
+    public Roster(ClusterConfig atStart, String self) {
+        this.atStart = atStart;
+        this.self = self;
+        this.current = atStart;
+    }
+
+    public static List<Member> members(ClusterConfig cluster) {
+        return cluster.nodes().stream()
+                .map(node -> new Member(node.id(), node.roles()))
+                .toList();
+    }
+
+    public ClusterConfig atStart() {
+        return atStart;
+    }
+
+    public ClusterConfig current() {
+        return current;
+    }
+
+    /** Whether the file has changed in a way that this node takes in only when it starts. */
+    public boolean needsRestart() {
+        ClusterConfig now = current;
+        return !now.settings().equals(atStart.settings())
+                || !now.node(self).equals(atStart.node(self))
+                || !now.with(Role.STORE).equals(atStart.with(Role.STORE))
+                || !now.with(Role.POINTER).equals(atStart.with(Role.POINTER));
+    }
+
+    /** The listener is told of each change before {@link #current} shows it. */
+    public void follow(Consumer<ClusterConfig> listener) {
+        var _ = thread.scheduleWithFixedDelay(() -> reread(listener), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** A node that was taken out of the file keeps its last view, and finishes its work. */
+    private void reread(Consumer<ClusterConfig> listener) {
+        try {
+            ClusterConfig read = ClusterConfig.read(atStart.folder().resolve(ClusterConfig.FILE));
+            read.requireEveryRole();
+            if (read.usesTls() != atStart.usesTls()) {
+                throw new IllegalArgumentException("turning TLS on or off takes a stop of all nodes");
+            }
+            if (!read.equals(current)
+                    && read.nodes().stream().anyMatch(node -> node.id().equals(self))) {
+                listener.accept(read);
+                current = read;
+                LOG.info("cluster.json has changed{}", needsRestart() ? "; restart this node to apply all of it" : "");
+            }
+            unreadable = false;
+        } catch (JacksonException | IllegalArgumentException e) {
+            if (!unreadable) {
+                LOG.warn("Keeping the last cluster.json, since the new one is unusable: {}", e.getMessage());
+            }
+            unreadable = true;
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+}
