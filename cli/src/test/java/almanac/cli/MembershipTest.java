@@ -10,7 +10,9 @@ import almanac.client.Csv;
 import almanac.client.Lookups;
 import almanac.client.Table;
 import almanac.client.TableInfo;
+import almanac.engine.Role;
 import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +40,9 @@ class MembershipTest {
         almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,store".repeat(3)
                 + " 127.0.0.1=commit,build,serve".repeat(2));
-        for (String id : List.of("node-1", "node-2", "node-3")) {
-            almanac.ok("cluster format --cluster data/cluster.json --id " + id);
-        }
-        almanac.ok("up --dir data");
+        LocalCluster cluster = cluster();
+        cluster.config().with(Role.POINTER).forEach(node -> PointerService.format(cluster.config(), node));
+        cluster.up();
     }
 
     @AfterEach

@@ -91,6 +91,7 @@ public final class Lookups {
             long deadline = node.nowMillis() + Math.min(lookup.waitMillis(), MAX_WAIT_MILLIS);
             requireTable(lookup.table());
             List<String> holders = holdersInOrder(lookup.table());
+            AlmanacException behind = null;
             for (String holder : holders) {
                 long left = Math.max(0, deadline - node.nowMillis());
                 try {
@@ -102,10 +103,16 @@ public final class Lookups {
                                             new Lookup(lookup.table(), lookup.keys(), lookup.minVersion(), left),
                                             left + 1000);
                 } catch (AlmanacException e) {
-                    if (e.code() != ErrorCode.UNAVAILABLE) {
+                    // The token may come from another copy that this node forwarded to, and which is further on.
+                    if (e.code() == ErrorCode.VERSION_NOT_REACHED && !holder.equals(node.id())) {
+                        behind = e;
+                    } else if (e.code() != ErrorCode.UNAVAILABLE) {
                         throw e;
                     }
                 }
+            }
+            if (behind != null) {
+                throw behind;
             }
             requireTable(lookup.table());
             throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");

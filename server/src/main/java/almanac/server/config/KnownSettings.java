@@ -1,7 +1,7 @@
 package almanac.server.config;
 
-import java.util.HashMap;
 import almanac.engine.quota.Limit;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
