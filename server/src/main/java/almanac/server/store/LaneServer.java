@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** One lane of a store node: a port, with event loops and disk threads of its own. */
 final class LaneServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LaneServer.class);
+    static final int WRITERS = 32;
     private static final long MAX_SENDER_PAUSE_MILLIS = 15_000;
 
     /** What both lanes serve. A node that isn't ready takes puts and serves what it has, but vouches for no absence. */
@@ -58,7 +60,7 @@ final class LaneServer implements AutoCloseable {
         this.loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / (lane == Lane.BULK ? 4 : 8), 1, 8);
         this.loops = PeerNetwork.eventLoops(loopCount);
         this.readers = Threads.pool(name + "-read", 8);
-        this.writers = Threads.pool(name + "-write", 32);
+        this.writers = Threads.pool(name + "-write", WRITERS);
     }
 
     void listen(String host, int port) {
@@ -182,8 +184,20 @@ final class LaneServer implements AutoCloseable {
             return;
         }
         IncomingBody body = new IncomingBody(request.connection(), millis -> millis > MAX_SENDER_PAUSE_MILLIS);
+        // Behind a stalled disk, a put that its sender has given up must not wait on with its buffers.
+        AtomicBoolean queued = new AtomicBoolean(true);
+        long timer = loops.setTimer(Patience.limitMillis(lane, contentLength(request)), id -> {
+            if (queued.getAndSet(false)) {
+                body.abort();
+                finish(request, ErrorCode.UNAVAILABLE.because("the disk is behind; try again"));
+            }
+        });
         try {
             writers.execute(() -> guarded(request, () -> {
+                if (!queued.getAndSet(false)) {
+                    return;
+                }
+                loops.cancelTimer(timer);
                 try (body) {
                     node.objects.saveLarge(name, body, Purpose.put(lane), old -> true);
                 }

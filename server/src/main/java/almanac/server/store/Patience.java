@@ -14,11 +14,12 @@ final class Patience {
 
     /** Bulk work may queue for long, so it waits as long as the node answers probes, up to a generous limit. */
     static boolean isOver(Lane lane, Replica replica, long waitedMillis, long bytes) {
-        if (lane == Lane.PROMPT) {
-            return waitedMillis > PROMPT_MILLIS;
-        }
-        return Math.min(waitedMillis, replica.silentMillis()) > SILENCE_MILLIS
-                || waitedMillis > BULK_MILLIS + bytes / SLOWEST_BYTES_PER_MILLI;
+        return waitedMillis > limitMillis(lane, bytes)
+                || (lane == Lane.BULK && Math.min(waitedMillis, replica.silentMillis()) > SILENCE_MILLIS);
+    }
+
+    static long limitMillis(Lane lane, long bytes) {
+        return lane == Lane.PROMPT ? PROMPT_MILLIS : BULK_MILLIS + bytes / SLOWEST_BYTES_PER_MILLI;
     }
 
     static LongPredicate with(Lane lane, Replica replica) {

@@ -5,6 +5,7 @@ import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.ObjectStoreContract.contentOf;
 import static almanac.server.store.ObjectStoreContract.streamed;
 import static almanac.server.store.StoreCluster.await;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +21,8 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -255,6 +258,35 @@ class StoreFaultTest {
     }
 
     @Test
+    void aLargePutThatFindsNoWriterInTimeIsDropped() throws IOException {
+        start(1, Map.of());
+        int port = cluster.config().nodes().getFirst().storePort();
+        StringBuilder head = new StringBuilder("PUT " + Wire.OBJECT + "stuck HTTP/1.1\r\nHost: store\r\n");
+        StoreCluster.NETWORK
+                .request(HttpMethod.PUT, "127.0.0.1", port, "/")
+                .getHeaders()
+                .forEach(header -> head.append(header.getKey() + ": " + header.getValue() + "\r\n"));
+        head.append("Content-Length: " + LARGE + "\r\n\r\n");
+        List<Socket> senders = new ArrayList<>();
+        try {
+            // Senders that pause hold the writers, as a stalled disk would. Any one of them may be the one left over.
+            for (int i = 0; i <= LaneServer.WRITERS; i++) {
+                senders.add(new Socket(InetAddress.getLoopbackAddress(), port));
+                senders.getLast().setSoTimeout(1);
+                senders.getLast().getOutputStream().write(head.toString().getBytes(US_ASCII));
+            }
+            await("a put is dropped", () -> senders.stream().anyMatch(StoreFaultTest::hasEnded));
+            assertThat(senders).filteredOn(StoreFaultTest::hasEnded).hasSize(1);
+        } finally {
+            for (Socket sender : senders) {
+                sender.close();
+            }
+        }
+        putSome("after");
+        assertAllReadable();
+    }
+
+    @Test
     void aFullDiskRefusesUploadsThenBulkThenPromptAndRecovers() {
         start(1, Map.of("store_capacity_bytes", "" + (16 << 20), "store_log_file_bytes", "100000"));
         List<String> names = new ArrayList<>();
@@ -403,6 +435,15 @@ class StoreFaultTest {
                     channel.write(wrong, last);
                 }
             }
+        }
+    }
+
+    private static boolean hasEnded(Socket socket) {
+        try {
+            socket.getInputStream().readAllBytes();
+            return true;
+        } catch (IOException e) {
+            return !(e instanceof SocketTimeoutException);
         }
     }
 
