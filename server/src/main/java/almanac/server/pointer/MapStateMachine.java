@@ -15,7 +15,6 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -94,11 +93,7 @@ final class MapStateMachine extends BaseStateMachine {
         if (folder != null && (synced == null || !Files.exists(synced))) {
             try {
                 MemberDisk.syncFolders(folder, 1);
-                syncedSegment = MemberDisk.segments(folder).stream()
-                        .filter(MemberDisk::isOpen)
-                        .map(LogSegmentPath::getPath)
-                        .findAny()
-                        .orElse(null);
+                syncedSegment = MemberDisk.openSegment(folder).orElse(null);
             } catch (IOException e) {
                 return CompletableFuture.failedFuture(e);
             }

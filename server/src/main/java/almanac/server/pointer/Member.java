@@ -37,6 +37,8 @@ final class Member implements AutoCloseable {
     /** A cold start that may lose swaps skips this many eras and revisions, so as to reuse none. */
     private static final long LOSS_GAP = 1L << 32;
 
+    private static final Image NOTHING = new Image(Position.NONE, new Changes(0, true, List.of()));
+
     /** All that a report is made of, replaced as a whole. */
     private record State(
             Phase phase,
@@ -61,7 +63,9 @@ final class Member implements AutoCloseable {
     private volatile boolean caughtUp;
     private volatile String note = "starting";
     private volatile boolean closed;
-    private @Nullable Position logEnd;
+    /** What the disk holds, read once for each wait. */
+    private @Nullable Image own;
+
     private @Nullable Position catchUpTarget;
     private long outSinceNanos = System.nanoTime();
 
@@ -182,11 +186,11 @@ final class Member implements AutoCloseable {
     }
 
     private void await() throws IOException {
-        if (logEnd == null) {
-            logEnd = disk.load().map(Image::position).orElse(Position.NONE);
+        if (own == null) {
+            own = disk.load().orElse(NOTHING);
         }
         boolean forced = disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
-        state = new State(Phase.WAITING, state.ticket(), logEnd, forced, null, List.of());
+        state = new State(Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
         if (!census.absent().isEmpty()) {
             note("waiting for a leader, or for " + census.absent() + " to start with the same pointer nodes listed");
         } else if (census.nobodyHasData()) {
@@ -198,15 +202,11 @@ final class Member implements AutoCloseable {
 
     /** Entries that were never committed count too: their outcome was unknown, so they may still land. */
     private void found() throws IOException {
-        Position promised = state.logEnd();
-        state = busy(state.ticket());
-        logEnd = null;
-        Image own = disk.load()
-                .filter(image -> image.position().equals(promised))
-                .orElseThrow(() -> new IOException("the folder changed while the member waited"));
+        Image promised = Objects.requireNonNull(own);
         long gap = census.mayLoseSwaps() ? LOSS_GAP : 0;
-        Position first = Position.firstOf(promised.era() + 1 + gap, random.nextLong());
-        Changes map = new Changes(own.map().revision() + gap, true, own.map().changes());
+        Position first = Position.firstOf(promised.position().era() + 1 + gap, random.nextLong());
+        Changes map = new Changes(
+                promised.map().revision() + gap, true, promised.map().changes());
         begin(new Image(first, map), first.term(), census.tickets());
         note("cold start at revision " + map.revision() + (gap == 0 ? "" : ", without the logs of some members"));
     }
@@ -259,7 +259,9 @@ final class Member implements AutoCloseable {
     private void skipAhead(RaftRun run, Report source) throws IOException {
         Image image = fetch(source, Wire.IMAGE);
         stop();
-        if (disk.load().filter(own -> !own.position().isAfter(image.position())).isPresent()) {
+        if (disk.load()
+                .filter(held -> !held.position().isAfter(image.position()))
+                .isPresent()) {
             begin(image, Math.max(run.term(), image.position().term()), List.of());
             note("caught up with an image from " + source.id());
         }
@@ -276,7 +278,7 @@ final class Member implements AutoCloseable {
     private void begin(Image image, long term, List<Long> invited) throws IOException {
         long ticket = random.nextLong();
         state = busy(ticket);
-        logEnd = null;
+        own = null;
         RaftRun run = new RaftRun(cluster, node, disk.install(image), image, term, onChange);
         state = new State(Phase.RUNNING, ticket, Position.NONE, false, run, invited);
     }

@@ -110,7 +110,14 @@ final class MemberDisk {
         return Files.exists(forceMark);
     }
 
-    static List<LogSegmentPath> segments(Path folder) throws IOException {
+    /** By names alone: a walk would fail on the files that Ratis renames in a folder that is in use. */
+    static Optional<Path> openSegment(Path logFolder) throws IOException {
+        try (Stream<Path> files = Files.list(logFolder)) {
+            return files.filter(MemberDisk::isOpen).findAny();
+        }
+    }
+
+    private static List<LogSegmentPath> segments(Path folder) throws IOException {
         try (Stream<Path> files = Files.walk(folder)) {
             return files.map(LogSegmentPath::matchLogSegment)
                     .filter(Objects::nonNull)
@@ -119,8 +126,8 @@ final class MemberDisk {
         }
     }
 
-    static boolean isOpen(LogSegmentPath segment) {
-        return segment.getPath().getFileName().toString().startsWith("log_inprogress");
+    private static boolean isOpen(Path segment) {
+        return segment.getFileName().toString().startsWith("log_inprogress");
     }
 
     /** Syncs a folder and those above it, {@code levels} in all. */
@@ -143,7 +150,7 @@ final class MemberDisk {
                     null,
                     entry -> replay(entry, map));
         } catch (IOException | IllegalStateException e) {
-            if (!isOpen(segment)) {
+            if (!isOpen(segment.getPath())) {
                 throw new CorruptFileException(segment.getPath().getFileName() + " is damaged: " + e.getMessage());
             }
             // A power loss can tear the last write on every member at once, so what precedes the tear must count.

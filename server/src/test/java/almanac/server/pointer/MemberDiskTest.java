@@ -6,12 +6,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.port.PointerStore.Swap;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,6 +71,22 @@ class MemberDiskTest {
             assertThat(group.read().get("key")).isEqualTo("write 7");
             assertThat(group.files(0, "run-")).hasSize(1);
         }
+    }
+
+    @Test
+    void openSegmentIsFoundWhileRatisRenamesOtherFiles() throws IOException {
+        Path open = Files.createFile(folder.resolve("log_inprogress_2"));
+        File vote = Files.createFile(folder.resolve("raft-meta")).toFile();
+        File draft = folder.resolve("raft-meta.tmp").toFile();
+        CompletableFuture<Void> renames = CompletableFuture.runAsync(() -> {
+            for (int round = 0; round < 2000; round++) {
+                assertThat(vote.renameTo(draft) && draft.renameTo(vote)).isTrue();
+            }
+        });
+        do {
+            assertThat(MemberDisk.openSegment(folder)).contains(open);
+        } while (!renames.isDone());
+        renames.join();
     }
 
     private static Optional<Long> revision(MemberDisk disk) throws IOException {
