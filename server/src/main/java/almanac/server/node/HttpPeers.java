@@ -12,7 +12,6 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
@@ -39,7 +38,7 @@ final class HttpPeers implements Peers {
         long heardAtNanos = System.nanoTime();
 
         @Nullable
-        HttpConnection connection;
+        HttpClient client;
 
         Link(NodeConfig node) {
             this.node = node;
@@ -49,22 +48,12 @@ final class HttpPeers implements Peers {
     private final PeerNetwork network;
     private final Vertx vertx;
     private final Context context;
-    private final HttpClient client;
     private final Map<String, Link> links = new ConcurrentHashMap<>();
 
     HttpPeers(ClusterConfig cluster, PeerNetwork network, Vertx vertx) {
         this.network = network;
         this.vertx = vertx;
         this.context = vertx.getOrCreateContext();
-        this.client = vertx.createHttpClient(
-                network.clientOptions()
-                        .setProtocolVersion(HttpVersion.HTTP_2)
-                        .setHttp2ClearTextUpgrade(false)
-                        .setUseAlpn(true)
-                        .setAlpnVersions(List.of(HttpVersion.HTTP_2))
-                        .setHttp2ConnectionWindowSize(WINDOW_BYTES)
-                        .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)),
-                new PoolOptions().setHttp2MaxSize(1).setMaxWaitQueueSize(MAX_WAITING));
         learn(cluster);
     }
 
@@ -106,16 +95,13 @@ final class HttpPeers implements Peers {
     private void send(Link link, byte[] message, long timeoutMillis, CompletableFuture<byte[]> reply) {
         RequestOptions options = network.request(
                 HttpMethod.POST, link.node.host(), link.node.url().getPort(), PATH);
-        io.vertx.core.Future<HttpClientRequest> opening = client.request(options);
+        io.vertx.core.Future<HttpClientRequest> opening = clientOf(link).request(options);
         long timer = vertx.setTimer(Math.max(1, timeoutMillis), _ -> {
             fail(link.node.id(), reply);
             opening.onSuccess(HttpClientRequest::reset);
             dropIfSilent(link);
         });
-        opening.compose(request -> {
-                    link.connection = request.connection();
-                    return request.send(Buffer.buffer(message));
-                })
+        opening.compose(request -> request.send(Buffer.buffer(message)))
                 .compose(response ->
                         response.body().map(body -> response.statusCode() == 200 && reply.complete(body.getBytes())))
                 .onComplete(done -> {
@@ -127,10 +113,26 @@ final class HttpPeers implements Peers {
                 });
     }
 
+    private HttpClient clientOf(Link link) {
+        if (link.client == null) {
+            link.client = vertx.createHttpClient(
+                    network.clientOptions()
+                            .setProtocolVersion(HttpVersion.HTTP_2)
+                            .setHttp2ClearTextUpgrade(false)
+                            .setUseAlpn(true)
+                            .setAlpnVersions(List.of(HttpVersion.HTTP_2))
+                            .setHttp2ConnectionWindowSize(WINDOW_BYTES)
+                            .setInitialSettings(new Http2Settings().setInitialWindowSize(WINDOW_BYTES)),
+                    new PoolOptions().setHttp2MaxSize(1).setMaxWaitQueueSize(MAX_WAITING));
+        }
+        return link.client;
+    }
+
+    /** The whole client goes, since Vert.x would wait for ever for the first frame of a connection that is new. */
     private static void dropIfSilent(Link link) {
-        if (link.connection != null && System.nanoTime() - link.heardAtNanos > SILENCE_NANOS) {
-            link.connection.shutdown(0, TimeUnit.MILLISECONDS);
-            link.connection = null;
+        if (link.client != null && System.nanoTime() - link.heardAtNanos > SILENCE_NANOS) {
+            link.client.close();
+            link.client = null;
             link.heardAtNanos = System.nanoTime();
         }
     }
