@@ -66,10 +66,9 @@ public final class KeyedFile {
         return layout;
     }
 
-    /** False if the file surely lacks the key. Only for filtered files. */
-    public boolean mayHold(long hash) {
-        long mask = FileLayout.filterMask(hash);
-        return (bytes.get(LONG, layout.filterOffset(hash)) & mask) == mask;
+    /** It has all of {@link FileLayout#filterMask} set if the file holds the key. Only for filtered files. */
+    long filterWord(long hash) {
+        return bytes.get(LONG, layout.filterOffset(hash));
     }
 
     /** The span of the key's value, or {@link #ABSENT}. */

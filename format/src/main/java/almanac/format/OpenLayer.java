@@ -17,6 +17,31 @@ public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
         return files[KeyHash.partition(hash, Integer.numberOfTrailingZeros(files.length))];
     }
 
+    /**
+     * Lists the positions of the hashes that pass their file's filter, and returns how many do. No branch depends on a
+     * filter, so the reads overlap.
+     */
+    int sift(long[] hashes, long[] masks, int[] passed) {
+        int count = 0;
+        if (files.length == 1) {
+            KeyedFile only = files[0];
+            for (int index = 0; index < hashes.length; index++) {
+                passed[count] = index;
+                count += isZero(masks[index] & ~only.filterWord(hashes[index]));
+            }
+        } else {
+            for (int index = 0; index < hashes.length; index++) {
+                passed[count] = index;
+                count += isZero(masks[index] & ~fileFor(hashes[index]).filterWord(hashes[index]));
+            }
+        }
+        return count;
+    }
+
+    private static int isZero(long value) {
+        return Long.numberOfLeadingZeros(value) >>> 6;
+    }
+
     /** The slice must lie within one file. */
     public Fragment fragment(Slice slice) {
         KeyedFile file = fileFor(slice.firstHash());

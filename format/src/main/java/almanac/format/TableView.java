@@ -59,8 +59,8 @@ public final class TableView {
             hashes[index] = hash.of(keys.bytes(), keys.start(index), keys.length(index));
             spans[index] = KeyedFile.ABSENT;
         }
-        for (OpenLayer layer : edits) {
-            probeEdits(layer, keys, hashes, files, spans);
+        if (edits.length > 0) {
+            probeEdits(keys, hashes, files, spans);
         }
         if (base != null) {
             probeBase(base, keys, hashes, files, spans);
@@ -69,17 +69,25 @@ public final class TableView {
     }
 
     /** A key is decided once {@code files} names the file that holds it. */
-    private static void probeEdits(
-            OpenLayer layer, Keys keys, long[] hashes, @Nullable KeyedFile[] files, long[] spans) {
+    private void probeEdits(Keys keys, long[] hashes, @Nullable KeyedFile[] files, long[] spans) {
+        long[] masks = new long[hashes.length];
         for (int index = 0; index < hashes.length; index++) {
-            KeyedFile file = layer.fileFor(hashes[index]);
-            if (!file.mayHold(hashes[index]) || files[index] != null) {
-                continue;
-            }
-            long entry = file.find(hashes[index], keys.bytes(), keys.start(index), keys.length(index));
-            if (entry != KeyedFile.ABSENT) {
-                files[index] = file;
-                spans[index] = layer.kind() == Layer.Kind.DELETES ? KeyedFile.ABSENT : cellsOf(file, entry);
+            masks[index] = FileLayout.filterMask(hashes[index]);
+        }
+        int[] candidates = new int[hashes.length];
+        for (OpenLayer layer : edits) {
+            int count = layer.sift(hashes, masks, candidates);
+            for (int candidate = 0; candidate < count; candidate++) {
+                int index = candidates[candidate];
+                if (files[index] != null) {
+                    continue;
+                }
+                KeyedFile file = layer.fileFor(hashes[index]);
+                long entry = file.find(hashes[index], keys.bytes(), keys.start(index), keys.length(index));
+                if (entry != KeyedFile.ABSENT) {
+                    files[index] = file;
+                    spans[index] = layer.kind() == Layer.Kind.DELETES ? KeyedFile.ABSENT : cellsOf(file, entry);
+                }
             }
         }
     }

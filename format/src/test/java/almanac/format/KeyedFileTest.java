@@ -39,7 +39,7 @@ class KeyedFileTest {
             KeyedFile file = KeyedFile.of(Stacks.bytes(files.fileFor(key.hash())));
             byte[] value = file.get(key.hash(), key.bytes());
             assertThat(value == null ? null : Cells.decode(value).getFirst()).isEqualTo(rows.get(text));
-            assertThat(!filtered || value == null || file.mayHold(key.hash())).isTrue();
+            assertThat(!filtered || value == null || (FileLayout.filterMask(key.hash()) & ~file.filterWord(key.hash())) == 0).isTrue();
         });
     }
 
