@@ -5,7 +5,7 @@ import java.util.List;
 /** Chooses runs to merge by size tier, which keeps their number logarithmic in the number of entries. */
 public final class Tiers {
     /** How many runs of one size make a run of the next. */
-    public static final int FAN_IN = 2;
+    public static final int FAN_IN = 3;
 
     private Tiers() {}
 

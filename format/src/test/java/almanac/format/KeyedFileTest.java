@@ -39,7 +39,10 @@ class KeyedFileTest {
             KeyedFile file = KeyedFile.of(Stacks.bytes(files.fileFor(key.hash())));
             byte[] value = file.get(key.hash(), key.bytes());
             assertThat(value == null ? null : Cells.decode(value).getFirst()).isEqualTo(rows.get(text));
-            assertThat(!filtered || value == null || (FileLayout.filterMask(key.hash()) & ~file.filterWord(key.hash())) == 0).isTrue();
+            assertThat(!filtered
+                            || value == null
+                            || (FileLayout.filterMask(key.hash()) & ~file.filterWord(key.hash())) == 0)
+                    .isTrue();
         });
     }
 

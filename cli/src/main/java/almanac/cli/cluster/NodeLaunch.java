@@ -82,6 +82,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                     "-XX:+UseG1GC",
                     "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 200), 4, 128) + "m",
                     "-XX:MaxNewSize=" + Math.min(heapMegabytes / 4, 2048) + "m",
+                    // By default it lets dead spills fill 45% of the heap before it looks at them.
+                    "-XX:-G1UseAdaptiveIHOP",
+                    "-XX:InitiatingHeapOccupancyPercent=10",
                     "-XX:G1PeriodicGCInterval=60000");
         }
         // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache.

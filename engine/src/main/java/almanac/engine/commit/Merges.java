@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of a table's runs are merged, and where: small tails in the commit itself, larger ones by a builder. */
@@ -20,6 +21,7 @@ final class Merges {
     /** With more runs than this, writes wait. It bounds the files that a lookup probes. */
     static final int MAX_RUNS = 48;
 
+    private static final int ATTEMPTS = 2;
     private static final long TIMEOUT_MILLIS = 3_600_000;
 
     private final Node node;
@@ -27,7 +29,7 @@ final class Merges {
     /** The inputs of the merges that are under way. */
     private final Set<Run> busy = new HashSet<>();
 
-    /** The builder whose merge has just failed. It may answer pings and yet be cut off from a store. */
+    /** The node whose merge failed last. It may answer pings and yet be cut off from a store. */
     private @Nullable String failed;
 
     Merges(Node node, TableName name) {
@@ -61,15 +63,19 @@ final class Merges {
         busy.addAll(inputs);
         node.scheduler().start("merge", () -> {
             Compactor.Merge merge = new Compactor.Merge(name, generation, inputs);
-            String worker = worker();
-            if (Tasks.attempt("merge", () -> node.members().call(worker, merge, TIMEOUT_MILLIS))) {
-                failed = null;
-            } else {
-                failed = worker;
+            // Tried again at once, because newer merges would keep these runs from being chosen again.
+            if (IntStream.range(0, ATTEMPTS).noneMatch(_ -> attempt(merge))) {
                 node.scheduler().sleep(500);
             }
             inputs.forEach(busy::remove);
         });
+    }
+
+    private boolean attempt(Compactor.Merge merge) {
+        String worker = worker();
+        boolean done = Tasks.attempt("merge", () -> node.members().call(worker, merge, TIMEOUT_MILLIS));
+        failed = done ? failed : worker;
+        return done;
     }
 
     /** With no builder alive, this node does the work itself rather than let edits stall. */

@@ -201,6 +201,9 @@ final class TableOperations {
     }
 
     private Outcome relocate(long claimsBefore) {
+        if (draft.generation() == 0) {
+            return new Outcome.Done();
+        }
         List<FileRef> all = table.snapshot().files();
         all.addAll(table.base().files().files());
         Map<FileRef, CompletableFuture<byte[]>> reads = new HashMap<>();

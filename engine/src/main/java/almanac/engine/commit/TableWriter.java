@@ -175,7 +175,10 @@ final class TableWriter {
     /** The newest state that this node knows of. If it is old, the swap says so. */
     private Committed load() {
         Versioned<Pointer> pointer = node.pointer(name);
-        if (state == null || pointer.generation() > state.pointer().generation()) {
+        // The cleaner deletes the pointer of a name that never became a table, so a newer generation may be 0.
+        if (state == null
+                || (node.catalog().revision() >= state.pointer().generation()
+                        && pointer.generation() != state.pointer().generation())) {
             state = new Committed(pointer, node.snapshots().at(pointer.value()));
         }
         return state;

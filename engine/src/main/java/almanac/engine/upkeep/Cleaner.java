@@ -43,7 +43,7 @@ import java.util.function.ToLongFunction;
  */
 public final class Cleaner {
     private static final int OWNERS_PER_SWEEP = 10_000;
-    private static final int RELOCATIONS_AT_ONCE = 8;
+    private static final int RELOCATIONS_AT_ONCE = 32;
 
     private final Node node;
     private final Writes writes;
@@ -118,6 +118,9 @@ public final class Cleaner {
             }
         }
         strays.close();
+        strays.forget(pointers.stream()
+                .filter(pointer -> marks.isVacant(pointer, horizon.outcomes().expiredBefore()))
+                .toList());
         relocate(horizon.relocation().expiredBefore());
     }
 

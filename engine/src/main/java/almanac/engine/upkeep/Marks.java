@@ -1,5 +1,7 @@
 package almanac.engine.upkeep;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
@@ -14,11 +16,13 @@ import almanac.format.Run;
 import almanac.format.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
 final class Marks {
@@ -29,8 +33,15 @@ final class Marks {
      * @param bases of data files, each with the revision at which it stopped being current
      * @param oldestClaim whose packs the table needs
      * @param copyBytes what a copy of the table holds
+     * @param newestOutcome the revision by which its last outcome expires
      */
-    record Reach(FileRef snapshot, long[] owners, List<Base.Past> bases, long oldestClaim, long copyBytes) {}
+    record Reach(
+            FileRef snapshot,
+            long[] owners,
+            List<Base.Past> bases,
+            long oldestClaim,
+            long copyBytes,
+            long newestOutcome) {}
 
     /** What all the tables and pins reach. */
     record Live(Set<Long> owners, Set<Long> bases) {}
@@ -51,6 +62,9 @@ final class Marks {
                 tables.put(pointer.name(), reach(pointer.get().snapshot()));
             }
         });
+        if (tables.size() > pointers.size()) {
+            tables.keySet().retainAll(pointers.stream().map(Versioned::name).collect(Collectors.toSet()));
+        }
         List<Reach> reaches = new ArrayList<>(tables.values());
         reaches.addAll(pinned(pins));
         return node.compute(() -> live(reaches, historyRevision));
@@ -85,12 +99,20 @@ final class Marks {
         return reach == null ? 0 : reach.copyBytes();
     }
 
-    /** The tables that still need the packs of claims before this one. */
+    /** Whether a name of the last look has never been a table, and all the refusals of writes to it have expired. */
+    boolean isVacant(Versioned<Pointer> pointer, long outcomesExpiredBefore) {
+        return pointer.get().version() == 0
+                && requireNonNull(tables.get(pointer.name())).newestOutcome() < outcomesExpiredBefore;
+    }
+
+    /** The tables that still need the packs of claims before this one, those that pin the oldest first. */
     List<TableName> needing(long claimsBefore) {
         return tables.entrySet().stream()
                 .filter(table -> table.getValue().oldestClaim() < claimsBefore)
+                .sorted(Comparator.comparingLong((Map.Entry<String, Reach> table) ->
+                                table.getValue().oldestClaim())
+                        .thenComparing(Map.Entry::getKey))
                 .map(Map.Entry::getKey)
-                .sorted()
                 .map(TableName::parse)
                 .toList();
     }
@@ -119,6 +141,7 @@ final class Marks {
                 owners.stream().mapToLong(Long::longValue).toArray(),
                 List.copyOf(bases),
                 oldestClaim,
-                base.files().bytes() + Run.bytes(snapshot.edits()));
+                base.files().bytes() + Run.bytes(snapshot.edits()),
+                snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0));
     }
 }

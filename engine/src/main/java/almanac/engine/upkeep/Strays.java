@@ -7,18 +7,25 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Writes;
+import almanac.engine.task.Tasks;
 import almanac.engine.upload.Part;
 import almanac.engine.upload.Upload;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Closes the claims and uploads that nobody is working on. That is safe at any time, so guessing wrong only costs work. */
 final class Strays {
     private static final long ASK_MILLIS = 2000;
+    private static final int SWAPS_AT_ONCE = 32;
 
     private final Node node;
     private final Writes writes;
@@ -57,6 +64,22 @@ final class Strays {
         }
         silences = seen;
         deletePartsOfEndedUploads();
+    }
+
+    /** Deletes the records of names that hold nothing any more, unless they have been written to since. */
+    void forget(List<Versioned<Pointer>> vacant) {
+        Catalog catalog = node.catalog();
+        Set<String> uploading = catalog.stream(Upload.FAMILY, "", "")
+                .map(upload -> upload.get().table().toString())
+                .collect(Collectors.toSet());
+        Tasks.forEach(node.scheduler(), vacant.size(), SWAPS_AT_ONCE, index -> {
+            Versioned<Pointer> pointer = vacant.get(index);
+            if (!uploading.contains(pointer.name())) {
+                catalog.swap(new Transaction()
+                        .delete(pointer.unchanged())
+                        .delete(catalog.read(Placement.FAMILY, pointer.name()).unchanged()));
+            }
+        });
     }
 
     private boolean isStray(String key, String holder, Map<String, Integer> seen) {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Uploads {
     private static final long CHECK_MILLIS = 250;
     /** A refusal waits this long for the rest of the file, so that it can tell a retry from another request. */
-    private static final long DIGEST_MILLIS = 500;
+    private static final long DIGEST_MILLIS = 2000;
 
     private record Replace(String kind, UploadOptions options) {}
 

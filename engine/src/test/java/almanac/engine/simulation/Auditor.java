@@ -107,7 +107,13 @@ final class Auditor {
 
     private void changed(PointerStore.Change change) {
         String name = change.key().substring(change.key().indexOf('/') + 1);
-        if (change.key().startsWith(Pointer.FAMILY.prefix())) {
+        if (change.key().startsWith(Pointer.FAMILY.prefix()) && change.value() == null) {
+            Saved last = current.remove(TableName.parse(name));
+            assertThat(last.ledger().now().version())
+                    .as("the version of %s, which is forgotten", name)
+                    .isZero();
+            retained.remove(last.files().getFirst());
+        } else if (change.key().startsWith(Pointer.FAMILY.prefix())) {
             moved(ledger(TableName.parse(name)), cluster.pointers.get(Pointer.FAMILY, name));
         } else if (change.key().startsWith(Upload.FAMILY.prefix()) && change.value() != null) {
             open(cluster.pointers.get(Upload.FAMILY, name));

@@ -69,6 +69,21 @@ class UpkeepTest {
     }
 
     @Test
+    void nameThatNeverBecameATableIsForgottenWithItsRefusals() {
+        Scene.large(scene -> {
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.put("k0", "a=1"));
+            scene.outside.sleep(500);
+            assertThat(scene.<Long>call(engine -> engine.node().pointer(TABLE).generation()))
+                    .isPositive();
+            scene.passHours(72);
+            assertThat(scene.<Long>call(engine -> engine.node().pointer(TABLE).generation()))
+                    .isZero();
+            assertThat(scene.replace("", file(1, "1")).version()).isEqualTo(1);
+            scene.settle();
+        });
+    }
+
+    @Test
     void exportThatOutlastsTheHistoryIsWhole() {
         Scene.large(scene -> {
             scene.replace("", file(100, "1"));
