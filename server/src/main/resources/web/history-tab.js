@@ -21,6 +21,7 @@ const KINDS = {
   edit: ["edit", "plain"],
   replace: ["upload", "info"],
   restore: ["restore", "warn"],
+  recover: ["recover", "warn"],
   drop: ["dropped", "bad"],
 };
 

@@ -37,7 +37,7 @@ interface RowPage {
 interface Commit {
   version: number;
   time: string;
-  kind: "create" | "edit" | "replace" | "restore" | "drop";
+  kind: "create" | "edit" | "replace" | "restore" | "drop" | "recover";
   token: string;
   inserts: number;
   deletes: number;

@@ -11,6 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Role;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Hold;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
@@ -96,6 +99,26 @@ class UpkeepTest {
             assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.outside.await(scene.export(2L, 0)));
             assertThat(export).isNotDone();
             assertThat(Scene.lines(scene.outside.await(export))).isEqualTo(rows).hasSize(99);
+            scene.settle();
+        });
+    }
+
+    @Test
+    void holdOfADeadBackupKeepsAReplacedBaseUntilItLapses() {
+        Scene.large(scene -> {
+            scene.replace("", file(100, "1"));
+            List<String> old = scene.cluster.objects.names("base/");
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                return catalog.swap(new Transaction().replace(catalog.read(Hold.FAMILY, "dead"), new Hold(0)));
+            });
+            scene.replace("", file(100, "2"));
+            scene.cluster.within(
+                    10 * SHORT_HISTORY_MILLIS + 60_000,
+                    "the old base is deleted",
+                    () -> !scene.cluster.objects.names("base/").containsAll(old));
+            boolean held = scene.call(engine -> engine.node().catalog().has(Hold.FAMILY.key("dead")));
+            assertThat(held).isFalse();
             scene.settle();
         });
     }
