@@ -126,13 +126,13 @@ public final class Membership implements AutoCloseable {
         NodeConfig witness =
                 cluster.nodes().stream().filter(Ports::isListening).findFirst().orElse(changed);
         Watch.Status status = watch.seenBy(witness);
+        // A store node that has restarted stays unready for as long as a lost peer is listed.
+        boolean lostStore = changed.has(Role.STORE) && cluster.nodes().contains(changed) && !status.says(changed, "up");
         for (NodeConfig node : cluster.nodes()) {
             if (node.equals(changed)) {
                 continue;
             }
-            // A store node that restarted waits for a lost peer, which is then to be removed.
-            boolean fit =
-                    status.says(node, changed.has(Role.STORE) && cluster.nodes().contains(changed) ? "up" : "ready");
+            boolean fit = status.says(node, lostStore ? "up" : "ready");
             if (!fit || status.of(node).at("/config/needs_restart").asBoolean(false)) {
                 throw new ClusterException(node.id() + (fit ? " has yet to take in the last change" : " is not ready")
                         + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");

@@ -64,7 +64,8 @@ public final class PointerService implements AutoCloseable {
         try {
             MemberDisk disk = disk(cluster, node);
             if (disk.load()
-                    .filter(own -> own.position().isAfter(Position.FORMATTED))
+                    .filter(own -> own.position().isAfter(Position.FORMATTED)
+                            || own.map().revision() > completeMap.revision())
                     .isPresent()) {
                 throw new IllegalStateException(
                         "pointer node " + node.id() + " already holds data; empty its folder to format it");
