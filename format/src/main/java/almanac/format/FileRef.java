@@ -1,11 +1,16 @@
 package almanac.format;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** Names one immutable file. Every file ends in the CRC-32C of the bytes before it, which is repeated here. */
 public record FileRef(Address address, int length, int checksum, int rows) {
+    /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
+    private static final int CRC_STEP_BYTES = 256 << 10;
+
     /** Refers to a file that is still in memory. */
     public static FileRef inline(byte[] file, int rows) {
         return new FileRef(new Address.Inline(file), file.length, trailer(MemorySegment.ofArray(file)), rows);
@@ -19,7 +24,7 @@ public record FileRef(Address address, int length, int checksum, int rows) {
     static FileRef seal(Encoder content) {
         byte[] file = Arrays.copyOf(content.array(), content.size() + FileLayout.TRAILER_BYTES);
         MemorySegment bytes = MemorySegment.ofArray(file);
-        bytes.set(FileLayout.INT, content.size(), crc(bytes));
+        bytes.set(FileLayout.INT, content.size(), crc(bytes, MemorySegment::asByteBuffer));
         return inline(file, 0);
     }
 
@@ -29,7 +34,24 @@ public record FileRef(Address address, int length, int checksum, int rows) {
 
     /** Throws {@link CorruptFileException} unless these are the file's bytes. */
     public void verify(MemorySegment bytes) {
-        if (bytes.byteSize() != length || trailer(bytes) != checksum || crc(bytes) != checksum) {
+        verify(bytes, MemorySegment::asByteBuffer);
+    }
+
+    /**
+     * As {@link #verify(MemorySegment)}, for a mapping that may have a bad sector or be cut short. It works on copies,
+     * because a fault in a copy is an error, and one in the JVM's checksum routine ends the process.
+     */
+    public void verifyMapped(MemorySegment bytes) {
+        ByteBuffer copy = ByteBuffer.allocate(CRC_STEP_BYTES);
+        try {
+            verify(bytes, step -> copy.clear().put(step.asByteBuffer()).flip());
+        } catch (InternalError fault) {
+            throw new CorruptFileException("the file at " + address + " can't be read");
+        }
+    }
+
+    private void verify(MemorySegment bytes, Function<MemorySegment, ByteBuffer> read) {
+        if (bytes.byteSize() != length || crc(bytes, read) != checksum || trailer(bytes) != checksum) {
             throw new CorruptFileException("the file at " + address + " fails its checksum");
         }
     }
@@ -59,14 +81,11 @@ public record FileRef(Address address, int length, int checksum, int rows) {
         return file.get(FileLayout.INT, file.byteSize() - FileLayout.TRAILER_BYTES);
     }
 
-    private static int crc(MemorySegment file) {
-        // In steps, because the JVM can't reach a safepoint inside one.
-        int stepBytes = 256 << 10;
+    private static int crc(MemorySegment file, Function<MemorySegment, ByteBuffer> read) {
         long end = file.byteSize() - FileLayout.TRAILER_BYTES;
         CRC32C crc = new CRC32C();
-        for (long position = 0; position < end; position += stepBytes) {
-            crc.update(
-                    file.asSlice(position, Math.min(stepBytes, end - position)).asByteBuffer());
+        for (long position = 0; position < end; position += CRC_STEP_BYTES) {
+            crc.update(read.apply(file.asSlice(position, Math.min(CRC_STEP_BYTES, end - position))));
         }
         return (int) crc.getValue();
     }

@@ -3,9 +3,17 @@ package almanac.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.config.NodeConfig;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class LookupsTest extends ApiContract {
@@ -44,6 +52,40 @@ class LookupsTest extends ApiContract {
         assertHas(reply.fails(503, "version_not_reached"), "{'version':1}");
         assertHas(reply.json(), "{'version':1}");
         assertThat(reply.header("Retry-After")).isEqualTo("1");
+    }
+
+    @Test
+    @Timeout(120)
+    void copyWhoseFileIsCutShortIsStoodInForUntilItHasItAgain() throws IOException {
+        File copies = cluster.config()
+                .folderOf(cluster.config().node("serve-1"))
+                .resolve("copies")
+                .toFile();
+        List<File> others = List.of(copies.listFiles());
+        String rows = IntStream.range(0, 100_000)
+                .mapToObj(row -> "key-" + row + ",name of row " + row + ",1\n")
+                .collect(Collectors.joining("", "sku,name,price\n", ""));
+        String lookup = table + "/rows/key-7?min_version=" + replace("", rows).version();
+        via("serve-2").get(lookup).ok();
+        Http first = via("serve-1");
+        BooleanSupplier answersItself = () -> {
+            JsonNode reply = first.get(lookup).ok();
+            assertHas(reply, "{'row':{'sku':'key-7','name':'name of row 7','price':'1'}}");
+            return reply.required("copy").asString().equals("serve-1");
+        };
+        while (!answersItself.getAsBoolean()) {
+            Thread.onSpinWait();
+        }
+
+        List<File> own = Stream.of(copies.listFiles())
+                .filter(file -> file.getName().startsWith("base") && !others.contains(file))
+                .toList();
+        assertThat(own).hasSize(1);
+        Files.write(own.getFirst().toPath(), new byte[0]);
+        while (!answersItself.getAsBoolean()) {
+            Thread.onSpinWait();
+        }
+        assertThat(own.getFirst()).isNotEmpty();
     }
 
     @Test

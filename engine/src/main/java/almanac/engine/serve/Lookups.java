@@ -72,8 +72,9 @@ public final class Lookups {
         Rows rows;
         try {
             rows = view.lookup(keys, MAX_ANSWER_BYTES);
-        } catch (IllegalStateException unmapped) {
-            // A file has gone bad, or this thread was held up for so long that the view's files are gone.
+        } catch (IllegalStateException | InternalError unreadable) {
+            // A file has gone bad, or this thread was held up for so long that the view's files are gone. The error is
+            // how Java reports a mapped page that can't be read.
             return null;
         }
         if (rows == null) {

@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -148,14 +149,14 @@ public final class CopyFolder implements MappedFiles {
         try {
             if (Files.exists(path)) {
                 try {
-                    return map(file, path);
+                    return map(file, path, file::verifyMapped);
                 } catch (CorruptFileException _) {
                     // Torn by a crash, or gone bad. An old view may still map it, so it is replaced and not rewritten.
                     Files.delete(path);
                 }
             }
             download(file, path);
-            return map(file, path);
+            return map(file, path, file::verify);
         } catch (IOException | RuntimeException e) {
             synchronized (inUse) {
                 inUse.remove(path);
@@ -195,12 +196,12 @@ public final class CopyFolder implements MappedFiles {
 
     /** Verifying through the mapping also takes the page faults that lookups would otherwise meet. */
     @SuppressWarnings("MustBeClosedChecker") // The arena lives until the file is released.
-    private KeyedFile map(FileRef file, Path path) throws IOException {
+    private KeyedFile map(FileRef file, Path path, Consumer<MemorySegment> verify) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {
             FileTime modified = Files.getLastModifiedTime(path);
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            file.verify(bytes);
+            verify.accept(bytes);
             KeyedFile keyed = new KeyedFile(bytes);
             mapped.put(file, new Mapped(arena, bytes, modified));
             return keyed;
@@ -233,8 +234,7 @@ public final class CopyFolder implements MappedFiles {
             Mapped open = mapped.get(file);
             if (open != null && open.isReadable()) {
                 bytes += file.length();
-                // In this order, because a checksum that runs past the end of a file crashes the process.
-                if (hasChanged(file, open) || !passesChecksum(file, open)) {
+                if (!passesChecksum(file, open)) {
                     withdraw(file, open);
                 }
             }
@@ -265,7 +265,7 @@ public final class CopyFolder implements MappedFiles {
 
     private static boolean passesChecksum(FileRef file, Mapped open) {
         try {
-            file.verify(open.bytes());
+            file.verifyMapped(open.bytes());
             return true;
         } catch (CorruptFileException _) {
             return false;

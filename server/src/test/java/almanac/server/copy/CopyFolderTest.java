@@ -1,17 +1,21 @@
 package almanac.server.copy;
 
 import static almanac.server.store.StoreCluster.await;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
+import almanac.format.CorruptFileException;
 import almanac.format.FileLayout;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.KeyedFileWriter;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -61,6 +65,18 @@ class CopyFolderTest {
         Files.setLastModifiedTime(onlyFile(), LONG_AGO);
 
         assertFetchedAgain(copies);
+    }
+
+    @Test
+    void pageThatCannotBeReadFailsTheChecksumAndNotTheProcess() throws IOException {
+        Path path = Files.write(folder.resolve("large"), new byte[1 << 20]);
+        try (Arena arena = Arena.ofShared();
+                FileChannel channel = FileChannel.open(path, READ, WRITE)) {
+            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            channel.truncate(1 << 16);
+            assertThatThrownBy(() -> new FileRef(FILE.address(), 1 << 20, 0, 0).verifyMapped(bytes))
+                    .isInstanceOf(CorruptFileException.class);
+        }
     }
 
     @Test
