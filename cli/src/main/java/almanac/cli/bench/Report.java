@@ -7,9 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Prints a run as it goes. Figures for scripts are held back, and end it as {@code name=value} lines. */
 final class Report {
+    private static final int MOST_LISTED_WINDOWS = 30;
+
     private final PrintWriter out;
     private final List<String> figures = new ArrayList<>();
 
@@ -91,7 +95,22 @@ final class Report {
             }
         }
         out.println();
+        if (windows.size() <= MOST_LISTED_WINDOWS) {
+            Stream.of(Series.values())
+                    .filter(series -> timings.total(series).count() > windows.size())
+                    .forEach(series -> eachWindow(series, windows));
+        }
         return missed;
+    }
+
+    private void eachWindow(Series series, List<Window> windows) {
+        line(
+                "p99s",
+                "%s: %s",
+                series.label,
+                windows.stream()
+                        .map(window -> format("%.1f", window.of(series).p99()))
+                        .collect(Collectors.joining(" ")));
     }
 
     /** Prints the failed and refused requests since the last call, if any, and returns how many there were. */
