@@ -10,8 +10,10 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The running lookups and edits, on as few threads as their rates need. */
 final class Traffic {
-    private static final int KEYS_PER_THREAD = 750_000;
-    private static final int HTTP_KEYS_PER_THREAD = 200_000;
+    /** A thread is then under half busy. At 600,000 its own queue was much of the lookups' p99. */
+    private static final int KEYS_PER_THREAD = 200_000;
+
+    private static final int MOST_LOOKUP_THREADS = 10;
     private static final int EDITS_PER_THREAD = 5000;
     private static final int RESP_PROBES_PER_EDIT = 6;
     private static final int PEAK_EDITS_PER_THREAD = 128;
@@ -26,7 +28,7 @@ final class Traffic {
     /** With a {@code peak} above 0, so many edits are kept in flight, and their rates give only the hot table's share. */
     Traffic(Run run, LoadOptions load, int peak, Timings timings) {
         SplittableRandom seeds = new SplittableRandom(run.data.seed);
-        int lookupThreads = Math.ceilDiv(load.keys, load.http ? HTTP_KEYS_PER_THREAD : KEYS_PER_THREAD);
+        int lookupThreads = Math.min(MOST_LOOKUP_THREADS, Math.ceilDiv(load.keys, KEYS_PER_THREAD));
         for (int thread = 0; thread < lookupThreads; thread++) {
             EventLoop loop = loop(run, "lookups");
             Reader reader = run.reader(loop, load.protocol(), load.connections);
