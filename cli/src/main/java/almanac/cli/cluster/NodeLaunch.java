@@ -70,7 +70,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                 : Math.clamp(memoryMegabytes / Math.max(4, 2 * neighbours), 256, 8 << 10);
     }
 
-    private static List<String> tuning(NodeConfig node, long heapMegabytes, boolean crowded) {
+    private List<String> tuning(NodeConfig node, long heapMegabytes, boolean crowded) {
         if (crowded) {
             // With more nodes than cores, a concurrent collector's threads would only take turns with the work, and
             // so many optimizing compilers would more than double the time to start.
@@ -85,6 +85,8 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                     // By default it lets dead spills fill 45% of the heap before it looks at them.
                     "-XX:-G1UseAdaptiveIHOP",
                     "-XX:InitiatingHeapOccupancyPercent=10",
+                    // A collection on every core would hold up the lookups of nodes on the same machine.
+                    "-XX:ParallelGCThreads=" + Math.min(cores, 6),
                     "-XX:G1PeriodicGCInterval=60000");
         }
         // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache.

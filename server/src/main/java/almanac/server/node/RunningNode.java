@@ -32,6 +32,8 @@ import java.util.Map;
 /** Starts the parts that a node's roles need. Closing it ends those that write to its disk; the process's exit ends the rest. */
 public final class RunningNode implements AutoCloseable {
     private static final long DAY_SECONDS = 24 * 60 * 60;
+    /** Enough to keep up with one connection and one disk. More work in bursts, behind which lookups wait for a core. */
+    private static final int BUILD_THREADS_BESIDE_LOOKUPS = 8;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
@@ -69,14 +71,19 @@ public final class RunningNode implements AutoCloseable {
                 store,
                 new RemotePointerStore(cluster, network),
                 peers);
+        long servingHere = cluster.with(Role.SERVE).stream()
+                .filter(node -> node.host().equals(self.host()))
+                .count();
         RowSorter sorter = null;
         if (self.has(Role.BUILD)) {
-            int threads = (int) cluster.setting("build_threads", Math.max(2, cores * 5 / 8));
+            int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
+            int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
             sorter = own(new ParallelRowSorter(
                     folder.resolve("scratch"), threads, Runtime.getRuntime().maxMemory() / 2));
         }
         MappedFiles disk = self.has(Role.SERVE)
-                ? new CopyFolder(folder.resolve("copies"), store, Math.clamp(cores / 4, 2, 6))
+                ? new CopyFolder(
+                        folder.resolve("copies"), store, Math.clamp(Math.ceilDiv(cores / 4, servingHere), 2, 6))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
         Roster roster = own(new Roster(cluster, self.id()));
