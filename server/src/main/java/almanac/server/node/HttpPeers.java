@@ -115,6 +115,7 @@ final class HttpPeers implements Peers {
 
     private HttpClient clientOf(Link link) {
         if (link.client == null) {
+            link.heardAtNanos = System.nanoTime();
             link.client = vertx.createHttpClient(
                     network.clientOptions()
                             .setProtocolVersion(HttpVersion.HTTP_2)
@@ -133,7 +134,6 @@ final class HttpPeers implements Peers {
         if (link.client != null && System.nanoTime() - link.heardAtNanos > SILENCE_NANOS) {
             link.client.close();
             link.client = null;
-            link.heardAtNanos = System.nanoTime();
         }
     }
 
