@@ -61,7 +61,10 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
                 Write earlier = write;
                 report.check(
                         Promise.KEY_REUSE,
-                        call.code().equals("idempotency_key_reused"),
+                        call.code().equals("idempotency_key_reused")
+                                || earlier != null
+                                        && earlier.refusedUnread(calls)
+                                        && earlier.code().equals(call.code()),
                         () -> call + " after " + earlier);
             } else if (call.step() == Step.OPEN && call.status() == 200) {
                 Call earlier = opened;
@@ -104,6 +107,17 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
             return Optional.empty();
         }
         return Optional.ofNullable(outcome);
+    }
+
+    /** An upload that was refused, and whose file broke off or took over 2 s more, may have bound only its options. */
+    private boolean refusedUnread(List<Call> calls) {
+        return request instanceof Request.Upload
+                && refused()
+                && calls.stream()
+                        .anyMatch(call -> call.startMicros() < endMicros
+                                && (call.status() == 0
+                                        || call.step() == Step.CUT
+                                        || call.endMicros() - call.startMicros() > 2_000_000));
     }
 
     private boolean agreesWith(Write other) {
