@@ -24,3 +24,15 @@ These come from reading the code. None loses a row.
   removes them, nor the pointer of a dropped table.
 - After a restore with rebased patches, the restored version's own edits of those rows keep their values, but no longer
   count as written by an edit. They don't block a later removal of their column.
+
+## Found on real processes
+
+**A refusal bound the key of an upload that was cut short.** The black-box checker saw 409 where 422 was due, about once in 8
+minutes. The first guess was that the file had come too slowly to be hashed, and the wait was lengthened; it went on. The
+checker also cuts uploads short and retries them. If such an upload's base was already old, its refusal was saved without a
+digest, and then matched any file. A cut now ends the upload as a cut (`uploadThatIsCutShortBindsNoRefusal`).
+
+**A relayed export could stall for ever.** An export of 10M rows through a node that isn't the builder stopped at 204 MB,
+with 9 MB unread in that node's socket; 1 of 10 at once did the same. Reading had been paused and never resumed. Which signal
+was lost between the two event loops wasn't established. Replies now count their own unsent bytes, as requests did, and a
+timer resumes whatever has drained (`FlowTest`). After that, 80 of 80 were whole. No test had exported more than a few MB.

@@ -55,10 +55,10 @@ final class Intake implements AutoCloseable {
         }
     }
 
+    /** Empty if the file is slow or unreadable. Throws if it was cut short, since no refusal may then bind its key. */
     Optional<String> digestWithin(long millis) {
-        CompletableFuture<String> pending = digesting();
-        return node.scheduler().awaitDone(pending, millis) && !pending.isCompletedExceptionally()
-                ? Optional.of(node.await(pending))
+        return node.scheduler().awaitDone(digesting(), millis)
+                ? Optional.of(digest()).filter(found -> !found.isEmpty())
                 : Optional.empty();
     }
 

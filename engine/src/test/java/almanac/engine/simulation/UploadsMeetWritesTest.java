@@ -187,6 +187,18 @@ class UploadsMeetWritesTest {
     }
 
     @Test
+    void uploadThatIsCutShortBindsNoRefusal() {
+        play(scene -> {
+            scene.patch("x", "a=mine");
+            Ask ask = scene.upload(TABLE, "base=1", "id,a,b", "x,2,2");
+            Body cut =
+                    () -> CompletableFuture.failedFuture(ErrorCode.REQUEST_TIMEOUT.because("The connection was cut."));
+            assertRefused(ErrorCode.REQUEST_TIMEOUT, () -> scene.call(engine -> Scene.replace(engine, ask, cut)));
+            assertRefused(ErrorCode.CONFLICT, () -> scene.send(ask));
+        });
+    }
+
+    @Test
     void dryRunSeesNoChangeInColumnsThatOnlyStandInAnotherOrder() {
         Scene.small(scene -> {
             Ask dryRun = scene.upload(TABLE, "dry_run=true", "id,b,a", "x,2,1");

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import io.vertx.core.Handler;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -12,6 +13,9 @@ import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.streams.ReadStream;
+import io.vertx.core.streams.WriteStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -22,7 +26,6 @@ import java.util.function.BooleanSupplier;
  */
 final class Relay {
     private static final long CHECK_MILLIS = 250;
-    private static final int MAX_UNSENT_BYTES = 2 << 20;
 
     /** A builder is given up when it has seemed down, and nothing has moved, for this many checks in a row. */
     private static final int CHECKS_UNTIL_DEAD = 6;
@@ -37,9 +40,10 @@ final class Relay {
     private final String builder;
     private final BooleanSupplier builderIsLive;
     private final CompletableFuture<Reply> done = new CompletableFuture<>();
+    private final List<Flow> flows = new ArrayList<>(2);
     private boolean sentWhole;
     private boolean receivedWhole;
-    private int unsentBytes;
+
     private int silentChecks;
 
     Relay(Exchange exchange, HttpClientRequest onward, String builder, BooleanSupplier builderIsLive) {
@@ -82,30 +86,12 @@ final class Relay {
                         done.completeExceptionally(StreamedBody.cut());
                     }
                 })
-                .handler(this::send)
+                .handler(paced(request, onward, () -> !request.isEnded()))
                 .endHandler(_ -> {
                     sentWhole = true;
                     onward.end();
                 })
                 .resume();
-    }
-
-    /** Counts bytes itself, since a connection on another event loop can't say in time whether its queue is full. */
-    private void send(Buffer chunk) {
-        int bytes = chunk.length();
-        unsentBytes += bytes;
-        if (unsentBytes > MAX_UNSENT_BYTES) {
-            exchange.request.pause();
-        }
-        onward.write(chunk)
-                .onSuccess(_ -> exchange.onLoop(() -> {
-                    silentChecks = 0;
-                    unsentBytes -= bytes;
-                    boolean drained = unsentBytes <= MAX_UNSENT_BYTES / 2 && unsentBytes + bytes > MAX_UNSENT_BYTES / 2;
-                    if (drained && !exchange.request.isEnded()) {
-                        exchange.request.resume();
-                    }
-                }));
     }
 
     private void relayReply(HttpClientResponse reply) {
@@ -118,17 +104,9 @@ final class Relay {
         HttpServerResponse response = exchange.startReply(reply.statusCode(), contentType);
         copy(REPLY_HEADERS, reply.headers(), response.headers());
         response.setChunked(!reply.headers().contains(HttpHeaders.CONTENT_LENGTH));
-        response.drainHandler(_ -> reply.resume()).closeHandler(_ -> done.complete(Reply.STREAMED));
+        response.closeHandler(_ -> done.complete(Reply.STREAMED));
         response.writeHead();
-        reply.handler(chunk -> {
-            silentChecks = 0;
-            if (!done.isDone()) {
-                response.write(chunk);
-                if (response.writeQueueFull()) {
-                    reply.pause();
-                }
-            }
-        });
+        reply.handler(paced(reply, response, () -> !receivedWhole));
         reply.endHandler(_ -> {
             if (!done.isDone()) {
                 receivedWhole = true;
@@ -138,7 +116,18 @@ final class Relay {
         });
     }
 
+    private Handler<Buffer> paced(ReadStream<Buffer> from, WriteStream<Buffer> to, BooleanSupplier hasMore) {
+        Flow flow = new Flow(exchange::onLoop, from, to, hasMore);
+        flows.add(flow);
+        return chunk -> {
+            if (!done.isDone()) {
+                flow.write(chunk).onSuccess(_ -> exchange.onLoop(() -> silentChecks = 0));
+            }
+        };
+    }
+
     private void check() {
+        flows.forEach(Flow::resumeIfDrained);
         silentChecks = builderIsLive.getAsBoolean() ? 0 : silentChecks + 1;
         if (silentChecks >= CHECKS_UNTIL_DEAD) {
             failForBuilder();
