@@ -35,7 +35,7 @@ Through the whole store (`StoreLoad bulk:200`: one node, 5 GB put and 15 GB stre
 | **2 MiB × 4** | 1,487 and 1,421 | 14 and 27 | 17-18, 15-16 |
 | 4 MiB × 4 | 1,613 and 1,396 | 23 and 29 | 14-15, 12-14 |
 
-2 MiB × 4 is the default: an edit makes several syncs in a row, and has 100 ms during an upload. At a load average of 36 it gave
+2 MiB × 4 was the first default: an edit makes several syncs in a row, and has 100 ms during an upload. At a load average of 36 it gave
 860 to 1,260 MB/s. Three nodes on the one disk gave 423 MB/s, with a pack p99 of 42 ms.
 
 ## Copies and garbage
@@ -44,3 +44,7 @@ Vert.x copies each received chunk to the heap (read in its source), which would 
 `IncomingBody` takes Netty's pooled buffers instead, at the price of using Vert.x's internal API. The clients made about
 0.5 GB of garbage for 20 GB moved, most of it from the packs beside them. Streams go out by sendfile, so the receiver verifies
 them and tells the sender of a corrupt one.
+
+## Later: two slices in flight
+
+Under the whole job, two slices in flight were about as fast as four. That is now the default; see [main-job.md](main-job.md).

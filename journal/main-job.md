@@ -1,0 +1,70 @@
+# The replace under load: bulk work runs no wider than its bottleneck
+
+Figures are from a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host, with 128 GB, one virtual disk,
+and the copies on a RAM disk. The command is `bin/almanac bench replace --copies-dir /dev/shm --warm-up 20 --sample 20k`.
+No run had a wrong answer or a loss.
+
+## The problem was the tails
+
+We expected the first runs of 300M rows to miss the time. Four of six took 16 to 17 s, and the first two on the new machine
+35 and 27 s. But all six missed the lookup guard, with a p99 of 8 to 21 ms, and edits were visible in 100 to 297 ms.
+
+A replace has two phases of about 8 s: one connection brings 1 GB/s, then the store's disk takes 1.1 GB/s. The machine had
+9 cores busy before it, 16 in the first phase and 24 in the second.
+
+## What was tried
+
+One run each of 150M rows, with two replaces and windows of 2 s. Each line adds to the one above. The host's load varied
+between runs, so small differences mean nothing.
+
+| Variant | Live, s | Worst lookup p99, ms | Worst edit visible p99 on the hot table, ms |
+|---|---|---|---|
+| 20 build threads, 4 bulk syncs, 6 downloads a copy | 8.5, 8.5* | 15, 10* | 102, 69* |
+| The generator's lookups on three threads | 7.8, 8.4 | 7.7, 10 | 122, 91 |
+| 8 build threads and 6 collector threads | 8.4, 8.3* | 5.4, 6.3* | 97, 60* |
+| **2 bulk syncs, 3 downloads a copy** | 9.5, 8.3 | 4.5, 4.4 | 87, 68 |
+| Slices of 1 MiB, and heaps of 2 GB touched at the start | 14.6, 15.6* | 5.4, 7.2* | 73, 112* |
+
+\* With bulk threads under `SCHED_IDLE`, and the builder's session at nice 19.
+
+- The benchmark was part of the fault: its one lookup thread was 75% busy, and its queue counted as latency.
+- Priorities were the first guess, and gave no clear gain in lookups. Fewer threads did. The sort needs only four cores on
+  average, so twenty threads just did the same work in bursts (reasoned from the threads' CPU time).
+- The last variant doubled the serving nodes' CPU time, as a machine's first run does. Both touch memory that the virtual
+  machine has not used before, which is the likely cause; it was not isolated.
+
+## The result at full size
+
+Alternate runs of `bench/BASELINE` and commit 723273d. The baseline has the old generator, so the lookups' gain is partly that.
+
+| | Live, s | Worst lookup p99, ms | Worst edit visible p99, ms | Runs within the guards |
+|---|---|---|---|---|
+| Baseline | 27.0, 17.1, 15.4 | 18.1, 9.6, 10.7 | 184, 141, 138 | 0 of 3 |
+| Chosen | 17.9, 17.7, 28.7 | 4.9, 5.0, 4.1 | 89, 88, 138 | 2 of 3 |
+| Chosen, 8 GB of wide rows | 16.6 | 4.8 | 77 | 1 of 1 |
+
+The narrower pools cost about a second, and 3% on a quiet load of 100M rows (7.8 against 7.5 s). The run of 28.7 s used the
+usual CPU time in the store and the builder, so we suspect the disk. Syncs in flight are bounded in bytes and not in time, so
+a slower disk lengthens every edit. Sizing the slices by their measured time is the next thing to try.
+
+With `-Xmx2g` on the builder, a quiet load took 9.4 s for 4 GB and 22.7 s for 8 GB, one run each.
+
+## Staging against committing first
+
+Measured on 150M rows with the old pools, one run of two replaces each. The loser is `experiments/replace-commit-first`.
+
+| | Live, s | Acknowledged to live | Edit visible p99 on the hot table | Lookups refused for their version |
+|---|---|---|---|---|
+| Staging | 8.5, 8.5 | 2 and 9 ms | 102 and 69 ms | 0 |
+| Committing first | 15.7, 11.0 | 5.7 and 3.8 s | 5.7 and 3.8 s | 6,324 |
+
+Committing first ran first on its machine, which inflates its times. But every later edit waits behind the download, and
+that alone breaks two guards.
+
+## Other ways to ship a table: reasoned, not built
+
+| Option | Why not yet |
+|---|---|
+| Shipping runs while the upload arrives | It could overlap the two phases and save up to half the time. But each copy would sort for itself, on the cores that answer lookups, and the store would still have to write the finished files |
+| Compressed files | Copies map plain files, so each would pay to unpack, and CPU beside lookups is what is short on one machine. Ranged reads would need a block index. It is most promising where a slow link or disk is the bound |
+| Shipping only what differs | Rows are spread by hash, so a few changed rows touch every file. It needs a comparison with the old base, row by row. The main job changes 15 rows in 16, and would gain nothing |
