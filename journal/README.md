@@ -1,0 +1,53 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses.
+
+## The table and its writes
+
+- [An own table format, beside stock Iceberg](own-format.md)
+- [How an upload and edits meet](rebase-rules.md)
+- [One pack for many tables, beside an object for each commit](packs.md)
+- [Which runs to merge](compaction.md)
+- [Deleting objects safely](cleaning.md)
+- [Own workflows, beside Temporal](own-workflows.md)
+
+## Uploads
+
+- [The replace under load: bulk work runs no wider than its bottleneck](main-job.md)
+- [Parsing CSV: a byte scanner, cut by reading quotes backward](csv-parser.md)
+- [Sorting uploads: indexed runs under one memory budget](upload-sort.md)
+
+## Copies and lookups
+
+- [Whole-table copies, beside sharded ones](whole-table-copies.md)
+- [Where copies go](placement.md)
+- [The HTTP and RESP layer](http-and-resp.md)
+- [The client: getting round a node that is dead, frozen or behind](client.md)
+
+## The store
+
+- [Small objects share log files](store-small-objects.md)
+- [Bulk writes are synced in slices](store-bulk-writes.md)
+- [Repair follows each peer's arrivals](store-repair.md)
+
+## The pointer service
+
+- [The pointer service: Ratis beside etcd](pointer-ratis-or-etcd.md)
+- [Restarting a Raft member whose disk may be old](pointer-recovery.md)
+- [Latency of swaps and of the feed](pointer-latency.md)
+
+## Running it
+
+- [Backup, and the versions after a recovery](backup-and-recovery.md)
+- [Adding and removing nodes](changing-nodes.md)
+- [TLS](tls.md)
+- [Fairness between tenants](fairness.md)
+- [The command line: builds, processes and uploads in parts](command-line.md)
+- [The web page](web-page.md)
+
+## Checking it
+
+- [The seeded simulation](simulation.md)
+- [Bugs that the simulation and its tests found](bugs.md)
+- [Do the adapters keep the ports' contracts?](adapter-review.md)
+- [The benchmark's generator and model](benchmarks.md)
