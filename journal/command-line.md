@@ -71,3 +71,19 @@ Sending 2.4 GB to a server that discards it, two runs each (`curl` took 2.0 s):
 | Also the parallel collector and huge pages (chosen) | 3.7 to 5.3 s | 12 to 13 s |
 
 Counting lines for error messages is half of the Java time that is left. It runs on the sending threads.
+
+## Each command on a small and a large table
+
+Whole commands in seconds, single runs on a busy machine (a load of 45 to 70), with every node's heap capped at 512 MB:
+
+| Rows | upload | again | gzip | dry run | undo | restore | put | get | history | export | inspect |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 2.6 | 1.9 | 2.1 | 2.1 | 1.7 | 1.6 | 1.8 | 1.9 | 1.8 | 2.2 | 1.8 |
+| 10M | 5.5 | 3.7 | 5.2 | 6.0 | 2.0 | 1.8 | 1.9 | 1.8 | 1.6 | 3.5 | 3.1 |
+
+The first try of this found the slowest by far: the large export never ended (bugs.md). What is left is mostly the command's
+own start, about 1.6 s here. A class-data archive should cut that, and hasn't been tried.
+
+With heaps of 256 MB, an endless line, a gzip bomb of one line, deep JSON, 100 MB of JSON and a huge RESP length were all
+refused within 1.4 s. A gzip bomb of a billion blank lines ended the builder, probably by its 20 threads' buffers; with 512 MB,
+the least that a builder is given by default, it was refused in 2.5 s.
