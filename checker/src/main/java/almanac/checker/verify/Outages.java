@@ -86,7 +86,7 @@ final class Outages {
         }
         stalls.forEach((role, micros) -> {
             micros.sort(Comparator.naturalOrder());
-            report.remark("Stalls for a fault of one %s node: %d faults, median %.2f s, longest %.2f s, %d over 2 s"
+            report.remark("Stalls for single faults (%s): %d faults, median %.2f s, longest %.2f s, %d over 2 s"
                     .formatted(
                             role,
                             micros.size(),
