@@ -49,5 +49,6 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [The seeded simulation](simulation.md)
 - [Bugs that the simulation and its tests found](bugs.md)
+- [The black-box checker](checker.md)
 - [Do the adapters keep the ports' contracts?](adapter-review.md)
 - [The benchmark's generator and model](benchmarks.md)
