@@ -46,7 +46,7 @@ public record Node(
             Peers peers) {
         Calls calls = new Calls(id, scheduler, peers);
         Catalog catalog = new Catalog(scheduler, pointers);
-        StoredFiles files = new StoredFiles(store, settings);
+        StoredFiles files = new StoredFiles(store, settings, scheduler::monotonicMillis);
         return new Node(
                 id,
                 settings,

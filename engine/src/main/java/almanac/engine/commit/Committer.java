@@ -7,6 +7,7 @@ import almanac.engine.history.History;
 import almanac.engine.quota.Shares;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Answers {@link Write}s. It keeps a {@link TableWriter} for each busy table, and for the most recent idle ones. */
 public final class Committer {
@@ -20,6 +21,7 @@ public final class Committer {
     private final History history;
     private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
     private final Shares waitingBytes = new Shares(MAX_WAITING_BYTES);
+    private final AtomicInteger compactionDebt = new AtomicInteger();
 
     public Committer(Node node, History history) {
         this.node = node;
@@ -34,7 +36,7 @@ public final class Committer {
 
     /** How many runs the tables that this node writes have beyond what their merges should leave. */
     public int compactionDebt() {
-        return writers.values().stream().mapToInt(TableWriter::runsBeingMerged).sum();
+        return compactionDebt.get();
     }
 
     private Outcome write(Write write) {
@@ -48,8 +50,9 @@ public final class Committer {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
                     "Too many of this tenant's writes are waiting. Slow down and try again.");
         }
-        TableWriter writer =
-                writers.computeIfAbsent(write.table(), table -> new TableWriter(node, packs, history, table));
+        TableWriter writer = writers.computeIfAbsent(
+                write.table(),
+                table -> new TableWriter(node, packs, history, table, new Merges(node, table, compactionDebt)));
         writer.add(waiting);
         forgetIdleWriter();
         return waitingBytes.holding(tenant, waiting.bytes(), () -> node.await(waiting.outcome()));

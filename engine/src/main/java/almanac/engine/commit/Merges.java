@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +27,22 @@ final class Merges {
 
     private final Node node;
     private final TableName name;
+    /** The runs that are being merged, of all this node's tables. */
+    private final AtomicInteger debt;
     /** The inputs of the merges that are under way. */
     private final Set<Run> busy = new HashSet<>();
 
     /** The node whose merge failed last. It may answer pings and yet be cut off from a store. */
     private @Nullable String failed;
 
-    Merges(Node node, TableName name) {
+    Merges(Node node, TableName name, AtomicInteger debt) {
+        this.debt = debt;
         this.node = node;
         this.name = name;
     }
 
-    int runsBeingMerged() {
-        return busy.size();
+    boolean areIdle() {
+        return busy.isEmpty();
     }
 
     boolean areBehind(Snapshot snapshot) {
@@ -61,6 +65,7 @@ final class Merges {
             return;
         }
         busy.addAll(inputs);
+        debt.addAndGet(inputs.size());
         node.scheduler().start("merge", () -> {
             Compactor.Merge merge = new Compactor.Merge(name, generation, inputs);
             // Tried again at once, because newer merges would keep these runs from being chosen again.
@@ -68,6 +73,7 @@ final class Merges {
                 node.scheduler().sleep(500);
             }
             inputs.forEach(busy::remove);
+            debt.addAndGet(-inputs.size());
         });
     }
 

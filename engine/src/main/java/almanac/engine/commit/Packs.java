@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit across tables. The files of all waiting tables go into one pack object; once that is saved, all their
- * swaps go out in one request. A pack leaves as soon as there is room in flight, and never on a timer.
+ * swaps go out in one request. A pack leaves as soon as the last is saved, so packs follow each other evenly, and several swaps may be in flight.
  */
 final class Packs {
-    private static final int IN_FLIGHT = 3;
+    private static final int IN_FLIGHT = 6;
+    /** How long a pack waits for the one before it. A slow put, or a distant store, then holds up no other. */
+    private static final long FOLLOW_MILLIS = 5;
+
     private static final int PACK_BYTES = 8 << 20;
     private static final int MAX_SEGMENT_BYTES = 128 << 20;
     private static final long WAIT_MILLIS = 3000;
@@ -80,6 +83,8 @@ final class Packs {
     private final Node node;
     private final Signal room = new Signal();
     private final Permits flights;
+    private final Signal saved = new Signal();
+    private @Nullable Pack lastUnsaved;
     private @Nullable Segment segment;
     private @Nullable Pack open;
     private long lastRevision;
@@ -119,15 +124,9 @@ final class Packs {
     }
 
     private boolean flush(Pack pack) {
-        open = null;
-        if (pack.position == 0) {
-            pack.segment.firstWriteMillis = node.nowMillis();
-        }
-        pack.segment.bytes += pack.size();
-        room.raise();
+        saved.awaitUntil(node.scheduler(), () -> lastUnsaved == null, FOLLOW_MILLIS);
         try {
-            String name = ObjectNames.pack(pack.segment.claim.id(), pack.position);
-            node.await(node.store().put(name, pack.bytes.toBytes(), ObjectStore.Lane.PROMPT));
+            save(pack);
             List<SwapResult> results = node.await(node.pointers().swap(pack.swaps));
             for (int index = 0; index < results.size(); index++) {
                 if (results.get(index) instanceof SwapResult.Applied(long revision)) {
@@ -141,6 +140,25 @@ final class Packs {
         pack.segment.packsInFlight--;
         closeIfDone(pack.segment);
         return true;
+    }
+
+    private void save(Pack pack) {
+        open = null;
+        lastUnsaved = pack;
+        if (pack.position == 0) {
+            pack.segment.firstWriteMillis = node.nowMillis();
+        }
+        pack.segment.bytes += pack.size();
+        room.raise();
+        String name = ObjectNames.pack(pack.segment.claim.id(), pack.position);
+        try {
+            node.await(node.store().put(name, pack.bytes.toBytes(), ObjectStore.Lane.PROMPT));
+        } finally {
+            if (pack.equals(lastUnsaved)) {
+                lastUnsaved = null;
+                saved.raise();
+            }
+        }
     }
 
     /** Opens the next claim while the last is still in use, so that no write waits for it. */

@@ -52,12 +52,12 @@ final class TableWriter {
     /** The table as of a generation of its pointer. */
     record Committed(Versioned<Pointer> pointer, Table table) {}
 
-    TableWriter(Node node, Packs packs, History history, TableName name) {
+    TableWriter(Node node, Packs packs, History history, TableName name, Merges merges) {
         this.node = node;
         this.packs = packs;
         this.history = history;
         this.name = name;
-        this.merges = new Merges(node, name);
+        this.merges = merges;
     }
 
     void add(Waiting waiting) {
@@ -73,11 +73,7 @@ final class TableWriter {
     }
 
     boolean isIdle() {
-        return !running && merges.runsBeingMerged() == 0;
-    }
-
-    int runsBeingMerged() {
-        return merges.runsBeingMerged();
+        return !running && merges.areIdle();
     }
 
     private void drain() {

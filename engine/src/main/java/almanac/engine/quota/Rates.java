@@ -4,7 +4,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.access.Tenants;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Holds each tenant to its rates on this node. Any thread. */
 public final class Rates {
@@ -17,8 +17,8 @@ public final class Rates {
     private final Node node;
     private final Tenants tenants;
     private final TenantLimits limits;
-    /** Free of locks, and bounded by the tenants that exist. */
-    private final Map<String, Buckets> buckets = new ConcurrentSkipListMap<>();
+    /** Bounded by the tenants that exist. */
+    private final Map<String, Buckets> buckets = new ConcurrentHashMap<>();
 
     public Rates(Node node, Tenants tenants, TenantLimits limits) {
         this.node = node;
@@ -43,10 +43,13 @@ public final class Rates {
     }
 
     private void charge(String tenant, Limit limit, long perSecond, int count) {
-        Buckets own = buckets.computeIfAbsent(
-                tenant, _ -> tenants.isKnown(tenant) ? new Buckets(new Bucket(), new Bucket()) : null);
+        // A get takes no lock, which computeIfAbsent may.
+        Buckets own = buckets.get(tenant);
         if (own == null) {
-            return;
+            if (!tenants.isKnown(tenant)) {
+                return;
+            }
+            own = buckets.computeIfAbsent(tenant, _ -> new Buckets(new Bucket(), new Bucket()));
         }
         Bucket bucket = limit == Limit.EDITS_PER_SECOND ? own.edits() : own.keys();
         long waitMillis = bucket.take(count, perSecond, node.nowMillis());

@@ -2,33 +2,57 @@ package almanac.engine.storage;
 
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** The least recently used reads, finished or not, up to a number of bytes. */
+/**
+ * The least recently used reads, finished or not, up to a number of bytes. Most files are soon replaced and never read
+ * again, so idle ones go even while there is room, and memory follows the traffic and not the time since the start.
+ */
 final class ByteCache {
     /** What an entry costs beside its bytes. */
     private static final int OVERHEAD_BYTES = 200;
 
-    private record Read(CompletableFuture<byte[]> bytes, int length) {}
+    static final long IDLE_MILLIS = 120_000;
+    /** Each new read drops only a few idle ones, so that none pauses the node. */
+    private static final int IDLE_DROPS_PER_READ = 4;
+
+    private static final class Read {
+        final CompletableFuture<byte[]> bytes;
+        final int length;
+        long usedAtMillis;
+
+        Read(CompletableFuture<byte[]> bytes, int length, long nowMillis) {
+            this.bytes = bytes;
+            this.length = length;
+            this.usedAtMillis = nowMillis;
+        }
+    }
 
     private final LinkedHashMap<Object, Read> reads = new LinkedHashMap<>(1024, 0.75f, true);
     private final long capacityBytes;
+    private final LongSupplier clockMillis;
     private long bytes;
 
-    ByteCache(long capacityBytes) {
+    ByteCache(long capacityBytes, LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
         this.capacityBytes = capacityBytes;
     }
 
     CompletableFuture<byte[]> get(Object key, int length, Supplier<CompletableFuture<byte[]>> load) {
+        long nowMillis = clockMillis.getAsLong();
         Read read = reads.get(key);
-        if (read != null && !read.bytes().isCompletedExceptionally()) {
-            return read.bytes();
+        if (read != null && !read.bytes.isCompletedExceptionally()) {
+            read.usedAtMillis = nowMillis;
+            return read.bytes;
         }
         remove(key);
         CompletableFuture<byte[]> loading = load.get();
-        reads.put(key, new Read(loading, length));
+        reads.put(key, new Read(loading, length, nowMillis));
         bytes += length + OVERHEAD_BYTES;
-        while (bytes > capacityBytes) {
+        for (int dropped = 0;
+                bytes > capacityBytes || (dropped < IDLE_DROPS_PER_READ && isEldestIdle(nowMillis));
+                dropped++) {
             remove(reads.firstEntry().getKey());
         }
         return loading;
@@ -37,7 +61,11 @@ final class ByteCache {
     void remove(Object key) {
         Read read = reads.remove(key);
         if (read != null) {
-            bytes -= read.length() + OVERHEAD_BYTES;
+            bytes -= read.length + OVERHEAD_BYTES;
         }
+    }
+
+    private boolean isEldestIdle(long nowMillis) {
+        return !reads.isEmpty() && nowMillis - reads.firstEntry().getValue().usedAtMillis > IDLE_MILLIS;
     }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Gets the bytes of files wherever they are, and caches the small ones. */
@@ -30,13 +31,21 @@ public final class StoredFiles {
     /** Claims whose packs were found to be folded. Only a hint as to where to look first. */
     private final Set<Long> folded = ConcurrentHashMap.newKeySet();
 
-    public StoredFiles(ObjectStore store, Settings settings) {
-        this(store, settings.cacheBytes(), settings.sizes().inlineBytes());
+    public StoredFiles(ObjectStore store, Settings settings, LongSupplier clockMillis) {
+        this(
+                store,
+                new ByteCache(settings.cacheBytes(), clockMillis),
+                settings.sizes().inlineBytes());
     }
 
-    public StoredFiles(ObjectStore store, long cacheBytes, int smallBytes) {
+    /** Caches nothing. */
+    public StoredFiles(ObjectStore store) {
+        this(store, new ByteCache(0, () -> 0), 0);
+    }
+
+    private StoredFiles(ObjectStore store, ByteCache cache, int smallBytes) {
         this.store = store;
-        this.cache = new ByteCache(cacheBytes);
+        this.cache = cache;
         this.smallBytes = smallBytes;
     }
 

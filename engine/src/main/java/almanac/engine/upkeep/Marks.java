@@ -118,7 +118,7 @@ final class Marks {
     }
 
     private Reach reach(FileRef stored) {
-        Snapshot snapshot = Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.PROMPT)));
+        Snapshot snapshot = Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.BULK)));
         Base base = node.snapshots().withBase(snapshot).base();
         List<FileRef> files = snapshot.files();
         files.add(stored);

@@ -73,7 +73,7 @@ public final class Backup {
     private Backup(BackupFolder folder, ObjectStore store, Tally tally) {
         this.folder = folder;
         this.store = store;
-        this.files = new StoredFiles(store, 0, 0);
+        this.files = new StoredFiles(store);
         this.tally = tally;
     }
 
