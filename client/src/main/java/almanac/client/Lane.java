@@ -79,7 +79,7 @@ final class Lane {
             return;
         }
         Link link = readyLink(lookup.route, lookup);
-        if (link == null && ageNanos > options.lateNanos()) {
+        if (link == null && lookup.asked.isEmpty() && ageNanos > options.lateNanos()) {
             link = readyLink(routes.doubt(lookup.table), lookup);
         }
         if (link == null) {
@@ -87,18 +87,19 @@ final class Lane {
             return;
         }
         lookup.current = link;
-        lookup.tries++;
+        lookup.asked.add(link.target());
         link.send(lookup);
         startTicking();
     }
 
     private @Nullable Link readyLink(Routes.Route route, PendingLookup lookup) {
+        int first = route.preferred();
         for (int rank = 0; rank < route.targets.size(); rank++) {
-            Routes.Target target = route.target(rank);
+            Routes.Target target = route.targets.get((first + rank) % route.targets.size());
             Link link = links.get(target);
             if (link == null || link.isDueForReconnect()) {
                 links.put(target, new Link(this, target, loop, token, tls));
-            } else if (link.isReady() && !lookup.sentOn.contains(link)) {
+            } else if (link.isReady() && !lookup.sentOn.contains(link) && !lookup.asked.contains(target)) {
                 return link;
             } else if (lookup.lastProblem == null) {
                 lookup.lastProblem = link.failure();
@@ -108,6 +109,7 @@ final class Lane {
     }
 
     private void pause(PendingLookup lookup) {
+        lookup.asked.clear();
         paused.add(lookup);
         loop.schedule(
                 () -> {
@@ -139,17 +141,13 @@ final class Lane {
         }
     }
 
-    /** Tries the other copies at once, and after a whole round of them, with pauses. */
+    /** Tries the other copies at once, and pauses after each whole round of them. */
     void stopCountingOn(Link link, PendingLookup lookup) {
         if (lookup.settled || !link.equals(lookup.current)) {
             return;
         }
         lookup.current = null;
-        if (closed || lookup.tries < lookup.route.targets.size()) {
-            dispatch(lookup);
-        } else {
-            pause(lookup);
-        }
+        dispatch(lookup);
     }
 
     private void fail(PendingLookup lookup, Problem problem) {

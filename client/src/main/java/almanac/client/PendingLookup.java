@@ -21,6 +21,8 @@ final class PendingLookup {
 
     /** The links that owe it a reply. */
     final List<Link> sentOn = new ArrayList<>(1);
+    /** Those that it has been sent to since its last pause. */
+    final List<Routes.Target> asked = new ArrayList<>(1);
     /** The link that it counts on, or null while it waits for one. */
     @Nullable
     Link current;
@@ -28,7 +30,6 @@ final class PendingLookup {
     @Nullable
     Problem lastProblem;
 
-    int tries;
     int pauses;
     boolean settled;
 

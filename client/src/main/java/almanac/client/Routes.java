@@ -41,14 +41,15 @@ final class Routes implements AutoCloseable {
             this.preferred = ThreadLocalRandom.current().nextInt(Math.max(1, targets.size()));
         }
 
-        /** The targets in the order in which to try them. */
-        Target target(int rank) {
-            return targets.get((preferred + rank) % targets.size());
+        /** The index of the target to try first. */
+        int preferred() {
+            return preferred;
         }
 
+        /** A late complaint about a copy that has been left already changes nothing. */
         void avoid(Target target) {
-            int index = targets.indexOf(target);
-            if (index >= 0) {
+            int index = preferred;
+            if (targets.indexOf(target) == index) {
                 preferred = (index + 1) % targets.size();
             }
         }

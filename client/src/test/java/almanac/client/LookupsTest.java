@@ -156,6 +156,28 @@ class LookupsTest {
     }
 
     @Test
+    void noLaggingCopyIsAskedAgainBeforeTheOthersHaveBeen() {
+        placement.put(PRICES.toString(), List.of("a", "b", "c"));
+        lookups = almanac.openLookups(PATIENT);
+        for (FakeCopy copy : copies) {
+            copy.version = copies.indexOf(copy) + 2L;
+            lookups.get(new Query(PRICES, List.of("connect"), copy.version));
+        }
+        // Lookups that no copy can meet keep moving the table's preferred copy.
+        List<CompletableFuture<Rows>> unmet = Stream.generate(() -> new Query(PRICES, List.of("never"), 99))
+                .limit(20)
+                .map(lookups::getAsync)
+                .toList();
+
+        lookups.getAll(IntStream.range(0, 300).mapToObj(i -> query("k" + i)).toList());
+        for (FakeCopy copy : copies) {
+            assertThat(copy.lookups.stream().map(words -> words.get(3)).filter(key -> key.startsWith("k")))
+                    .doesNotHaveDuplicates();
+        }
+        assertThat(unmet).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
     void staleCopyIsLeftForAFreshOne() {
         lookups = almanac.openLookups(PATIENT);
         FakeCopy cutOff = answeringCopy(PRICES);
