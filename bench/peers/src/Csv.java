@@ -38,8 +38,15 @@ record Csv(MemorySegment lines) {
         return lines.asSlice(from, Math.min(CHUNK_BYTES, lines.byteSize() - from)).toArray(ValueLayout.JAVA_BYTE);
     }
 
+    long randomRow() {
+        return ThreadLocalRandom.current().nextLong(rows());
+    }
+
     byte[] randomKey() {
-        long row = ThreadLocalRandom.current().nextLong(rows());
-        return lines.asSlice(row * LINE_BYTES, KEY_BYTES).toArray(ValueLayout.JAVA_BYTE);
+        return bytes(randomRow(), 0, KEY_BYTES);
+    }
+
+    byte[] bytes(long row, int offset, int length) {
+        return lines.asSlice(row * LINE_BYTES + offset, length).toArray(ValueLayout.JAVA_BYTE);
     }
 }
