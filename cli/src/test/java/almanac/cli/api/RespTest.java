@@ -69,7 +69,16 @@ class RespTest extends ApiContract {
     @Test
     void pipelinedLookupsGetTheRepliesThatEachWouldAlone() throws IOException {
         http.post(table + "2/replace", "id\na\n").ok();
-        List<String> lookups = Stream.of(" 1 a", " 0 c z b", " 0 z", "2 1 a b", " 9 a", " x a", " 0" + " b".repeat(20))
+        List<String> lookups = Stream.of(
+                        " 1 a",
+                        " 0 c z b",
+                        " 0 z",
+                        "2 1 a b",
+                        " 9 a",
+                        " x a",
+                        " 0" + " b".repeat(20),
+                        " 0" + " c".repeat(70),
+                        " 0 " + "k".repeat(1500))
                 .map(rest -> "LOOKUP " + prices + rest + "\r\n")
                 .toList();
         http.get(table + "/rows/a?min_version=1").ok();
@@ -84,6 +93,16 @@ class RespTest extends ApiContract {
                 .toList();
         assertThat(repliesTo(String.join("", pipeline)))
                 .isEqualTo(pipeline.stream().map(alone::get).collect(Collectors.joining()));
+    }
+
+    @Test
+    void clientThatClosesItsSideStillGetsItsReplies() throws IOException {
+        try (Wire wire = connect("serve-1")) {
+            wire.send("AUTH %s\r\nWAITMS 20\r\nLOOKUP %s 9 a\r\nPING\r\nPI".formatted(http.token(), prices));
+            assertThat(wire.endOutput().rest())
+                    .contains("-VERSION_NOT_REACHED ")
+                    .endsWith("\r\n+PONG\r\n");
+        }
     }
 
     @Test

@@ -38,6 +38,11 @@ final class Wire implements AutoCloseable {
         return this;
     }
 
+    Wire endOutput() throws IOException {
+        socket.shutdownOutput();
+        return this;
+    }
+
     String line() throws IOException {
         ByteArrayOutputStream line = new ByteArrayOutputStream();
         for (int next = in.read(); next != '\n'; next = in.read()) {

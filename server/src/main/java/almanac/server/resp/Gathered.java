@@ -1,61 +1,83 @@
 package almanac.server.resp;
 
-import almanac.engine.serve.Lookups;
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.Limits;
+import almanac.engine.TableName;
 import almanac.format.Keys;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Small lookups of one table that came in a row. Probed as one batch, their cache misses overlap. */
+/**
+ * Small lookups of one table that came in a row. Probed as one batch, their cache misses overlap. Adding one allocates
+ * nothing.
+ */
 final class Gathered {
-    private static final int MAX_KEYS = 32;
+    private static final int MAX_KEYS = 64;
 
-    private final List<Lookups.Lookup> lookups = new ArrayList<>();
-    private int keyCount;
-    private int keyBytes;
-    private long minVersion;
+    /** No larger than one key may be, so whatever fits is within the limits of a lookup. */
+    private final byte[] keyBytes = new byte[Limits.KEY_BYTES];
 
-    List<Lookups.Lookup> lookups() {
-        return lookups;
-    }
+    private final int[] keyEnds = new int[MAX_KEYS];
+    /** For each lookup, the index of its first key, and then the count of all. */
+    private final int[] firstKeys = new int[MAX_KEYS + 1];
 
-    boolean accepts(Lookups.Lookup lookup) {
-        return lookups.isEmpty()
-                || (keyCount + lookup.keys().count() <= MAX_KEYS
-                        && lookups.getFirst().table().equals(lookup.table()));
-    }
+    private final long[] minVersions = new long[MAX_KEYS];
+    private @Nullable TableName table;
+    private int count;
 
-    void add(Lookups.Lookup lookup) {
-        lookups.add(lookup);
-        keyCount += lookup.keys().count();
-        keyBytes += lookup.keys().bytes().length;
-        minVersion = Math.max(minVersion, lookup.minVersion());
-    }
-
-    /** The version that satisfies them all. */
-    long minVersion() {
-        return minVersion;
-    }
-
-    Keys keys() {
-        byte[] bytes = new byte[keyBytes];
-        int[] ends = new int[keyCount];
-        int position = 0;
-        int index = 0;
-        for (Lookups.Lookup lookup : lookups) {
-            byte[] own = lookup.keys().bytes();
-            System.arraycopy(own, 0, bytes, position, own.length);
-            for (int end : lookup.keys().ends()) {
-                ends[index++] = position + end;
-            }
-            position += own.length;
+    /** Takes the keys of a {@code LOOKUP}, unless they are for another table or there is no room. */
+    boolean add(TableName of, long minVersion, RespParser command, int firstKey) {
+        int index = firstKeys[count];
+        int position = keyStart(index);
+        if ((count > 0 && !of.equals(table))
+                || index + command.count() - firstKey > MAX_KEYS
+                || position + command.bytesFrom(firstKey) > keyBytes.length) {
+            return false;
         }
-        return new Keys(bytes, ends);
+        command.copyFrom(firstKey, keyBytes, position, keyEnds, index);
+        table = of;
+        minVersions[count++] = minVersion;
+        firstKeys[count] = index + command.count() - firstKey;
+        return true;
+    }
+
+    int count() {
+        return count;
+    }
+
+    TableName table() {
+        return requireNonNull(table);
+    }
+
+    int firstKey(int lookup) {
+        return firstKeys[lookup];
+    }
+
+    /** The version that satisfies the lookups from {@code from} up to {@code to}. */
+    long minVersion(int from, int to) {
+        long version = 0;
+        for (int lookup = from; lookup < to; lookup++) {
+            version = Math.max(version, minVersions[lookup]);
+        }
+        return version;
+    }
+
+    /** A copy of the keys of the lookups from {@code from} up to {@code to}. */
+    Keys keys(int from, int to) {
+        int start = keyStart(firstKeys[from]);
+        int[] ends = Arrays.copyOfRange(keyEnds, firstKeys[from], firstKeys[to]);
+        for (int index = 0; index < ends.length; index++) {
+            ends[index] -= start;
+        }
+        return new Keys(Arrays.copyOfRange(keyBytes, start, keyStart(firstKeys[to])), ends);
     }
 
     void clear() {
-        lookups.clear();
-        keyCount = 0;
-        keyBytes = 0;
-        minVersion = 0;
+        count = 0;
+    }
+
+    private int keyStart(int index) {
+        return index == 0 ? 0 : keyEnds[index - 1];
     }
 }

@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
-import almanac.engine.serve.Lookups;
 import almanac.server.http.Failures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a connection's commands and sends their replies in order, with one flush for each read. Commands behind one that
+ * Runs a connection's commands and sends their replies in order, with one flush for each {@link Turn}. Commands behind one that
  * waits still run, up to a bound; at that bound, or when the client doesn't read, the connection stops reading.
  */
 final class RespConnection extends ChannelInboundHandlerAdapter {
@@ -41,33 +44,40 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private final RespParser parser = new RespParser();
-    private final Gathered gathered = new Gathered();
     private final Deque<Slot> queue = new ArrayDeque<>();
     private final Session session;
+    private final Turn turn;
     private final RespWriter out;
+    private final Gathered gathered;
+    private final Channel channel;
     private @Nullable ScheduledFuture<?> stallCheck;
     private int awaitedKeys;
     private long queuedBytes;
     private boolean heldUp;
     private boolean ending;
     private boolean ended;
-    private boolean resumeScheduled;
+    private boolean inputEnded;
+    private boolean awaitsTurn;
     private boolean suspect;
 
-    RespConnection(Session session, RespWriter out) {
+    RespConnection(Session session, Turn turn, Channel channel) {
         this.session = session;
-        this.out = out;
+        this.turn = turn;
+        this.out = turn.out;
+        this.gathered = turn.gathered;
+        this.channel = channel;
     }
 
     @Override
-    public void handlerAdded(ChannelHandlerContext channel) {
-        channel.channel().config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 1 << 20));
-        stallCheck = channel.executor()
-                .scheduleWithFixedDelay(() -> checkStall(channel), STALL_SECONDS, STALL_SECONDS, TimeUnit.SECONDS);
+    public void handlerAdded(ChannelHandlerContext context) {
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 1 << 20));
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        stallCheck = channel.eventLoop()
+                .scheduleWithFixedDelay(() -> checkStall(), STALL_SECONDS, STALL_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext channel, Object message) {
+    public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         try {
             if (!ending) {
@@ -76,23 +86,33 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         } finally {
             bytes.release();
         }
-        runCommands(channel);
+        resumeSoon();
     }
 
+    /** Vert.x's handler has read nothing, so it needn't be told. */
     @Override
-    public void channelReadComplete(ChannelHandlerContext channel) {
-        flush(channel);
-    }
+    public void channelReadComplete(ChannelHandlerContext context) {}
 
+    /** A client that has closed its own side still gets the replies to what it sent. */
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext channel) {
-        if (channel.channel().isWritable()) {
-            resumeSoon(channel);
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            resumeSoon();
+        } else {
+            context.fireUserEventTriggered(event);
         }
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext channel) {
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable()) {
+            resumeSoon();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         requireNonNull(stallCheck).cancel(false);
         for (Slot slot : queue) {
@@ -101,73 +121,79 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             }
         }
         queue.clear();
-        channel.fireChannelInactive();
+        context.fireChannelInactive();
     }
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext channel, Throwable failure) {
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
         channel.close();
     }
 
-    private void runCommands(ChannelHandlerContext channel) {
+    /** Leaves what the turn shares empty, whatever happens, since the next connection may be another tenant's. */
+    void takeTurn() {
+        awaitsTurn = false;
+        try {
+            runCommands();
+        } catch (RuntimeException | Error failure) {
+            Failures.problemOf(failure);
+            channel.close();
+        } finally {
+            gathered.clear();
+            out.truncate(0);
+        }
+    }
+
+    private void runCommands() {
         session.checkToken();
-        while (!ending && hasRoom(channel) && nextCommand(channel)) {
+        while (!ending && hasRoom() && nextCommand()) {
             suspect &= !session.hasToken();
-            if (parser.is(0, "LOOKUP")) {
-                gather(channel);
-            } else {
-                answerGathered(channel);
-                reply(channel, () -> session.execute(parser));
+            if (!parser.is(0, "LOOKUP") || !gather()) {
+                answerGathered();
+                reply(() -> session.execute(parser));
                 ending = session.hasQuit();
             }
         }
-        answerGathered(channel);
-        emit(channel);
-        channel.channel().config().setAutoRead(ending || hasRoom(channel));
+        answerGathered();
+        emit();
+        channel.config().setAutoRead(ending || hasRoom());
     }
 
-    private boolean hasRoom(ChannelHandlerContext channel) {
+    private boolean hasRoom() {
         return !heldUp
                 && queue.size() < MAX_QUEUED_REPLIES
                 && awaitedKeys < MAX_AWAITED_KEYS
                 && queuedBytes < MAX_QUEUED_BYTES
-                && channel.channel().isWritable();
+                && channel.isWritable();
     }
 
-    private boolean nextCommand(ChannelHandlerContext channel) {
+    private boolean nextCommand() {
         try {
-            return parser.next(session.maxCommandBytes());
+            boolean more = parser.next(session.maxCommandBytes());
+            ending = inputEnded && !more;
+            return more;
         } catch (AlmanacException unreadable) {
-            answerGathered(channel);
+            answerGathered();
             out.error(unreadable.problem());
             ending = true;
             return false;
         }
     }
 
-    private void gather(ChannelHandlerContext channel) {
-        Lookups.Lookup lookup;
-        try {
-            lookup = session.readLookup(parser);
-        } catch (AlmanacException refusal) {
-            answerGathered(channel);
-            reply(channel, () -> {
-                throw refusal;
-            });
-            return;
+    private boolean gather() {
+        if (session.gather(parser, gathered)) {
+            return true;
         }
-        if (!gathered.accepts(lookup)) {
-            answerGathered(channel);
-        }
-        gathered.add(lookup);
+        answerGathered();
+        return session.gather(parser, gathered);
     }
 
-    private void answerGathered(ChannelHandlerContext channel) {
-        if (gathered.lookups().size() > 1 && answeredTogether()) {
-            emitIfLarge(channel);
+    private void answerGathered() {
+        if (gathered.count() > 1 && answeredTogether()) {
+            emitIfLarge();
         } else {
-            for (Lookups.Lookup lookup : gathered.lookups()) {
-                reply(channel, () -> session.answer(lookup));
+            for (int index = 0; index < gathered.count(); index++) {
+                int lookup = index;
+                reply(() -> session.answer(gathered, lookup));
             }
         }
         gathered.clear();
@@ -184,7 +210,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void reply(ChannelHandlerContext channel, Supplier<Session.@Nullable Later> command) {
+    private void reply(Supplier<Session.@Nullable Later> command) {
         int sizeBefore = out.size();
         Session.Later later = null;
         try {
@@ -194,27 +220,27 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             out.error(Failures.problemOf(e));
         }
         if (later == null) {
-            emitIfLarge(channel);
+            emitIfLarge();
         } else {
-            emit(channel);
-            await(channel, later);
+            emit();
+            await(later);
         }
     }
 
-    private void emitIfLarge(ChannelHandlerContext channel) {
+    private void emitIfLarge() {
         if (out.size() >= WRITE_BYTES) {
-            emit(channel);
+            emit();
         }
     }
 
-    private void await(ChannelHandlerContext channel, Session.Later later) {
+    private void await(Session.Later later) {
         Slot slot = new Slot();
         queue.add(slot);
         awaitedKeys += later.keys();
         heldUp = later.holdsUpOthers();
         later.reply()
                 .exceptionally(failure -> () -> out.error(Failures.problemOf(failure)))
-                .thenAcceptAsync(write -> fill(channel, slot, later, write), channel.executor())
+                .thenAcceptAsync(write -> fill(slot, later, write), channel.eventLoop())
                 .exceptionally(bug -> {
                     Failures.problemOf(bug);
                     channel.close();
@@ -222,8 +248,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 });
     }
 
-    private void fill(ChannelHandlerContext channel, Slot slot, Session.Later later, Runnable write) {
-        if (!channel.channel().isActive()) {
+    private void fill(Slot slot, Session.Later later, Runnable write) {
+        if (!channel.isActive()) {
             return;
         }
         try {
@@ -239,11 +265,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             queuedBytes -= first.reply.readableBytes();
             channel.write(first.reply, channel.voidPromise());
         }
-        resumeSoon(channel);
+        resumeSoon();
     }
 
     /** Sends what the writer holds, or queues it behind the replies that are still to come. */
-    private void emit(ChannelHandlerContext channel) {
+    private void emit() {
         if (out.size() == 0) {
             return;
         }
@@ -260,32 +286,30 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         queuedBytes += reply.readableBytes();
     }
 
-    /** As a task of its own, so that replies which arrive together share a flush, and no call is re-entered. */
-    private void resumeSoon(ChannelHandlerContext channel) {
-        if (!resumeScheduled) {
-            resumeScheduled = true;
-            channel.executor().execute(() -> {
-                resumeScheduled = false;
-                runCommands(channel);
-                flush(channel);
-            });
+    private void resumeSoon() {
+        if (!awaitsTurn) {
+            awaitsTurn = true;
+            turn.add(this, channel.eventLoop());
         }
     }
 
     /** The last reply is followed by a half close: a full one, with input unread, could destroy it on its way. */
-    private void flush(ChannelHandlerContext channel) {
-        if (ending && queue.isEmpty() && !ended) {
-            ended = true;
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
-                    .addListener(_ -> ((DuplexChannel) channel.channel()).shutdownOutput());
-            channel.executor().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
-        } else {
+    void flush() {
+        if (!ending || !queue.isEmpty()) {
             channel.flush();
+        } else if (inputEnded) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        } else if (!ended) {
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+        }
+        if (ending && queue.isEmpty() && !ended && channel.isOpen()) {
+            ended = true;
+            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
         }
     }
 
-    private void checkStall(ChannelHandlerContext channel) {
-        boolean owesBytes = !session.hasToken() || (parser.isMidCommand() && hasRoom(channel));
+    private void checkStall() {
+        boolean owesBytes = !session.hasToken() || (parser.isMidCommand() && hasRoom());
         if (owesBytes && suspect) {
             channel.close();
         }

@@ -124,14 +124,30 @@ final class RespParser {
         return Math.max(value, -1);
     }
 
+    /** Whether an argument is exactly these bytes. */
+    boolean is(int index, byte[] bytes) {
+        return Arrays.equals(arguments, start(index), ends[index], bytes, 0, bytes.length);
+    }
+
+    /** The size of the arguments from {@code first} on. */
+    int bytesFrom(int first) {
+        return start(count) - start(first);
+    }
+
+    /** Copies the arguments from {@code first} on end to end, and notes where each ends. */
+    void copyFrom(int first, byte[] bytes, int position, int[] keyEnds, int index) {
+        int start = start(first);
+        System.arraycopy(arguments, start, bytes, position, bytesFrom(first));
+        for (int argument = first; argument < count; argument++) {
+            keyEnds[index++] = position + ends[argument] - start;
+        }
+    }
+
     /** A copy of the arguments from {@code first} on. */
     Keys keysFrom(int first) {
-        int start = start(first);
-        int[] keyEnds = new int[count - first];
-        for (int index = 0; index < keyEnds.length; index++) {
-            keyEnds[index] = ends[first + index] - start;
-        }
-        return new Keys(Arrays.copyOfRange(arguments, start, start(count)), keyEnds);
+        Keys keys = new Keys(new byte[bytesFrom(first)], new int[count - first]);
+        copyFrom(first, keys.bytes(), 0, keys.ends(), 0);
+        return keys;
     }
 
     private int start(int index) {

@@ -36,9 +36,9 @@ public final class RespServer {
                 .setTcpNoDelay(true)
                 .setTcpKeepAlive(true);
         Supplier<Deployable> server = () -> _ -> {
-            RespWriter writerOfLoop = new RespWriter();
+            Turn turn = new Turn();
             return vertx.createNetServer(options)
-                    .connectHandler(socket -> takeOver(socket, writerOfLoop))
+                    .connectHandler(socket -> takeOver(socket, turn))
                     // A failed handshake is the client's to report.
                     .exceptionHandler(_ -> {})
                     .listen();
@@ -48,9 +48,9 @@ public final class RespServer {
     }
 
     /** The connection reads ahead of Vert.x's own handler, which would copy and queue each buffer. */
-    private void takeOver(NetSocket socket, RespWriter writer) {
+    private void takeOver(NetSocket socket, Turn turn) {
         ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
-        RespConnection connection = new RespConnection(new Session(engine, writer), writer);
+        RespConnection connection = new RespConnection(new Session(engine, turn.out), turn, vertxHandler.channel());
         vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);
     }
 }

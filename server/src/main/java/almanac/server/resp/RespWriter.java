@@ -9,7 +9,7 @@ import almanac.format.Keys;
 import almanac.format.Rows;
 import almanac.format.Schema;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.Channel;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ final class RespWriter {
     }
 
     /** Moves all that was written into a buffer for the connection. */
-    ByteBuf take(ChannelHandlerContext connection) {
+    ByteBuf take(Channel connection) {
         ByteBuf bytes = connection.alloc().ioBuffer(size).writeBytes(buffer, 0, size);
         size = 0;
         if (buffer.length > KEPT_BYTES) {

@@ -1,5 +1,6 @@
 package almanac.server.resp;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
@@ -31,6 +32,8 @@ final class Session {
     private final Engine engine;
     private final RespWriter out;
     private @Nullable Grant grant;
+    private @Nullable TableName lastTable;
+    private byte[] lastTableBytes = {};
     private long waitMillis = Lookups.MAX_WAIT_MILLIS;
     private boolean resp3;
     private boolean quit;
@@ -59,10 +62,13 @@ final class Session {
         }
     }
 
-    /** Runs any command but a lookup. Writes its reply and returns null, or returns the reply to come. */
+    /** Runs a command. Writes its reply and returns null, or returns the reply to come. */
     @Nullable
     Later execute(RespParser command) {
         switch (command.text(0).toUpperCase(Locale.ROOT)) {
+            case "LOOKUP" -> {
+                return lookup(command);
+            }
             case "AUTH" -> {
                 expect(command.count() == 2 || command.count() == 3, "AUTH [user] token");
                 return authenticate(command.text(command.count() - 1), () -> out.status("OK"));
@@ -108,41 +114,72 @@ final class Session {
         return null;
     }
 
-    Lookups.Lookup readLookup(RespParser command) {
-        if (grant == null) {
-            throw ErrorCode.UNAUTHORIZED.because("This connection has no valid token. Send AUTH with one.");
+    /** Adds a {@code LOOKUP} to those gathered, unless it doesn't fit or is to be refused. */
+    boolean gather(RespParser command, Gathered gathered) {
+        long minVersion = minVersion(command);
+        try {
+            return minVersion >= 0 && gathered.add(readableTable(command), minVersion, command, FIRST_KEY);
+        } catch (AlmanacException _) {
+            return false;
         }
-        long minVersion = command.count() > FIRST_KEY ? command.number(2) : -1;
-        expect(minVersion >= 0, "LOOKUP tenant/table MIN_VERSION key [key ...], with 0 for any version");
-        TableName table = TableName.parse(command.text(1));
-        grant.require(table.tenant(), Access.READ);
-        return new Lookups.Lookup(table, LookupLimits.checked(command.keysFrom(FIRST_KEY)), minVersion, waitMillis);
     }
 
     /** Answers them all from this node's copy, or returns false and writes nothing. */
     boolean answerTogether(Gathered gathered) {
-        Keys keys = gathered.keys();
-        Answer here = engine.lookups().tryHere(gathered.lookups().getFirst().table(), keys, gathered.minVersion());
+        int count = gathered.count();
+        Keys keys = gathered.keys(0, count);
+        Answer here = engine.lookups().tryHere(gathered.table(), keys, gathered.minVersion(0, count));
         if (here == null) {
             return false;
         }
-        int first = 0;
-        for (Lookups.Lookup lookup : gathered.lookups()) {
-            out.answer(keys, first, lookup.keys().count(), here, resp3);
-            first += lookup.keys().count();
+        for (int lookup = 0; lookup < count; lookup++) {
+            int first = gathered.firstKey(lookup);
+            out.answer(keys, first, gathered.firstKey(lookup + 1) - first, here, resp3);
         }
         return true;
     }
 
-    /** Writes the reply and returns null, or returns the reply to come. */
+    /** Answers one of those gathered, as {@link #execute} would. */
     @Nullable
-    Later answer(Lookups.Lookup lookup) {
-        Keys keys = lookup.keys();
-        Answer here = engine.lookups().tryHere(lookup.table(), keys, lookup.minVersion());
+    Later answer(Gathered gathered, int lookup) {
+        return answer(gathered.table(), gathered.keys(lookup, lookup + 1), gathered.minVersion(lookup, lookup + 1));
+    }
+
+    private @Nullable Later lookup(RespParser command) {
+        requireToken();
+        long minVersion = minVersion(command);
+        expect(minVersion >= 0, "LOOKUP tenant/table MIN_VERSION key [key ...], with 0 for any version");
+        return answer(readableTable(command), LookupLimits.checked(command.keysFrom(FIRST_KEY)), minVersion);
+    }
+
+    private static long minVersion(RespParser command) {
+        return command.count() > FIRST_KEY ? command.number(2) : -1;
+    }
+
+    private Grant requireToken() {
+        if (grant == null) {
+            throw ErrorCode.UNAUTHORIZED.because("This connection has no valid token. Send AUTH with one.");
+        }
+        return grant;
+    }
+
+    private TableName readableTable(RespParser command) {
+        Grant held = requireToken();
+        if (lastTable == null || !command.is(1, lastTableBytes)) {
+            lastTable = TableName.parse(command.text(1));
+            lastTableBytes = command.bytes(1);
+        }
+        held.require(lastTable.tenant(), Access.READ);
+        return lastTable;
+    }
+
+    private @Nullable Later answer(TableName table, Keys keys, long minVersion) {
+        Answer here = engine.lookups().tryHere(table, keys, minVersion);
         if (here != null) {
             out.answer(keys, 0, keys.count(), here, resp3);
             return null;
         }
+        Lookups.Lookup lookup = new Lookups.Lookup(table, keys, minVersion, waitMillis);
         boolean askedInResp3 = resp3;
         return new Later(
                 engine.run(() -> engine.lookups().lookup(lookup))
