@@ -25,9 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -55,7 +53,7 @@ class TlsClusterTest {
             uploadEditAndLookUp(cli, connect(serving, config, trust));
             Installation.Running backup = cli.start("backup --dir data backups");
             for (NodeConfig node : config.nodes()) {
-                for (int port : portsOf(node)) {
+                for (int port : Ports.of(node).toList()) {
                     try (SSLSocket socket = (SSLSocket) trust.getSocketFactory().createSocket(node.host(), port)) {
                         socket.startHandshake();
                     }
@@ -105,18 +103,6 @@ class TlsClusterTest {
 
     private static Almanac connect(URI url, ClusterConfig config, SSLContext trust) {
         return Almanac.connect(List.of(url), config.adminToken(), ClientOptions.DEFAULT.withTls(trust));
-    }
-
-    private static List<Integer> portsOf(NodeConfig node) {
-        return Stream.of(
-                        node.url().getPort(),
-                        node.respPort(),
-                        node.storePort(),
-                        node.bulkPort(),
-                        node.pointerPort(),
-                        node.raftPort())
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     /** All that arrives before the node hangs up. Both HTTP and RESP would answer this request. */

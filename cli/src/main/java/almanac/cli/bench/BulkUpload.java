@@ -1,5 +1,6 @@
 package almanac.cli.bench;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultFileRegion;
@@ -7,6 +8,9 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,11 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One upload of a file on disk, in one request or in parts. The kernel sends the bytes, with no copy through here. */
+/** One upload of a file on disk, in one request or in parts. Without TLS the kernel sends the bytes. */
 final class BulkUpload {
     private static final int TIMEOUT_SECONDS = 3600;
     private static final int ATTEMPTS = 5;
     private static final int PACED_SLICES_PER_SECOND = 100;
+
+    private static final int ENCRYPTED_SLICE_BYTES = 4 << 20;
 
     private final CsvFile csv;
     private final Path path;
@@ -112,9 +118,10 @@ final class BulkUpload {
                 channel.close();
                 return reply.join();
             }
-            long bytes = awaitSlice(to - at);
+            boolean encrypted = channel.pipeline().get(SslHandler.class) != null;
+            long bytes = awaitSlice(encrypted ? Math.min(to - at, ENCRYPTED_SLICE_BYTES) : to - at);
             CompletableFuture<Boolean> written = new CompletableFuture<>();
-            channel.write(new DefaultFileRegion(path.toFile(), at, bytes))
+            channel.write(encrypted ? read(at, (int) bytes) : new DefaultFileRegion(path.toFile(), at, bytes))
                     .addListener(write -> written.complete(write.isSuccess()));
             at += bytes;
             channel.writeAndFlush(at == to ? LastHttpContent.EMPTY_LAST_CONTENT : Unpooled.EMPTY_BUFFER);
@@ -125,6 +132,17 @@ final class BulkUpload {
         }
         lastByteNanos = System.nanoTime();
         return reply.join();
+    }
+
+    private ByteBuf read(long position, int bytes) {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            byte[] slice = new byte[bytes];
+            file.seek(position);
+            file.readFully(slice);
+            return Unpooled.wrappedBuffer(slice);
+        } catch (IOException e) {
+            throw new BenchException(path + " can't be read", e);
+        }
     }
 
     /** Waits until more bytes are due, and returns how many. */

@@ -34,15 +34,17 @@ final class HttpNode {
     private final String authorization;
     private final FixedChannelPool pool;
 
-    HttpNode(EventLoop loop, URI url, String token, int mostConnections) {
+    HttpNode(EventLoop loop, URI url, Credentials credentials, int mostConnections) {
         this.loop = loop;
         host = url.getAuthority();
-        authorization = "Bearer " + token;
+        authorization = "Bearer " + credentials.token();
+        InetSocketAddress address = new InetSocketAddress(url.getHost(), url.getPort());
         pool = new FixedChannelPool(
-                EventLoops.bootstrap(loop, new InetSocketAddress(url.getHost(), url.getPort())),
+                EventLoops.bootstrap(loop, address),
                 new AbstractChannelPoolHandler() {
                     @Override
                     public void channelCreated(Channel channel) {
+                        credentials.secure(channel, address);
                         channel.pipeline()
                                 .addLast(new HttpClientCodec(), new HttpObjectAggregator(MOST_REPLY_BYTES), new Turn());
                     }

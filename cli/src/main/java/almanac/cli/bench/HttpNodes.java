@@ -21,10 +21,10 @@ final class HttpNodes {
     private int turn;
 
     /** Failed attempts are counted in the findings under {@code purpose}. */
-    HttpNodes(EventLoop loop, List<NodeConfig> nodes, String token, Findings findings, String purpose) {
+    HttpNodes(EventLoop loop, List<NodeConfig> nodes, Credentials credentials, Findings findings, String purpose) {
         this.loop = loop;
         this.nodes = nodes.stream()
-                .map(node -> new HttpNode(loop, node.url(), token, Math.ceilDiv(MOST_CONNECTIONS, nodes.size())))
+                .map(node -> new HttpNode(loop, node.url(), credentials, Math.ceilDiv(MOST_CONNECTIONS, nodes.size())))
                 .toList();
         this.findings = findings;
         this.purpose = purpose;

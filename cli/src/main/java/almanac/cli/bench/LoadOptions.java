@@ -80,6 +80,12 @@ final class LoadOptions {
     int warmUpSeconds = 30;
 
     @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_SECONDS",
+            description = "Start the traffic at this time, so that several runs on one cluster measure together.")
+    long startAtSeconds;
+
+    @Option(
             names = "--duration",
             paramLabel = "SECONDS",
             converter = Count.class,

@@ -28,7 +28,13 @@ final class Reader {
     private final Link[][] links;
 
     /** Over RESP it has so many connections to each serving node; HTTP, which does not pipeline, may open more. */
-    Reader(EventLoop loop, List<NodeConfig> serving, String token, Model model, Protocol protocol, int connections) {
+    Reader(
+            EventLoop loop,
+            List<NodeConfig> serving,
+            Credentials credentials,
+            Model model,
+            Protocol protocol,
+            int connections) {
         this.loop = loop;
         this.model = model;
         checker = new Checker(model);
@@ -39,12 +45,12 @@ final class Reader {
                 Arrays.fill(
                         links[copy],
                         new HttpLink(
-                                new HttpNode(loop, node.url(), token, Math.max(connections, HTTP_CONNECTIONS)),
+                                new HttpNode(loop, node.url(), credentials, Math.max(connections, HTTP_CONNECTIONS)),
                                 model.dataset,
                                 checker));
             } else {
                 InetSocketAddress address = new InetSocketAddress(node.host(), requireNonNull(node.respPort()));
-                Arrays.setAll(links[copy], _ -> new RespLink(loop, address, token, model, checker));
+                Arrays.setAll(links[copy], _ -> new RespLink(loop, address, credentials, model, checker));
             }
         }
         loop.scheduleWithFixedDelay(checker::catchUp, CATCH_UP_MILLIS, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS);

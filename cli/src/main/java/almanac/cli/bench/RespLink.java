@@ -25,16 +25,16 @@ final class RespLink implements Link {
 
     private final EventLoop loop;
     private final InetSocketAddress address;
-    private final String token;
+    private final Credentials credentials;
     private final Model model;
     private final Checker checker;
     private final byte[] digits = new byte[20];
     private @Nullable Connection connection;
 
-    RespLink(EventLoop loop, InetSocketAddress address, String token, Model model, Checker checker) {
+    RespLink(EventLoop loop, InetSocketAddress address, Credentials credentials, Model model, Checker checker) {
         this.loop = loop;
         this.address = address;
-        this.token = token;
+        this.credentials = credentials;
         this.model = model;
         this.checker = checker;
     }
@@ -60,12 +60,13 @@ final class RespLink implements Link {
         void open() {
             header('*', 2);
             bulk("AUTH".getBytes(US_ASCII));
-            bulk(token.getBytes(US_ASCII));
+            bulk(credentials.token().getBytes(US_ASCII));
             Bootstrap bootstrap = EventLoops.bootstrap(loop, address).handler(this);
             ChannelFuture connecting = bootstrap.connect();
             connecting.addListener(connected -> {
                 if (connected.isSuccess()) {
                     channel = connecting.channel();
+                    credentials.secure(channel, address);
                     flush();
                 }
             });

@@ -35,7 +35,7 @@ final class Run {
     final Usage usage;
     final DataOptions data;
 
-    private final String token;
+    final Credentials credentials;
     private final HttpNodes committers;
     private final HttpNodes builders;
     private final HttpNodes bulkControl;
@@ -52,25 +52,25 @@ final class Run {
         dataset = new Dataset(data.seed, "bench" + UUID.randomUUID().toString().substring(0, 6), shape);
         model = new Model(dataset, Placement.servingIds(cluster));
         usage = new Usage(cluster);
-        token = cluster.adminToken();
+        credentials = Credentials.of(cluster);
         EventLoop control = loops.create("control");
         committers = nodes(control, Role.COMMIT, "control");
         builders = nodes(control, Role.BUILD, "upload");
         var builder = cluster.with(Role.BUILD).getFirst();
-        bulkControl = new HttpNodes(control, List.of(builder), token, model.findings, "upload");
+        bulkControl = new HttpNodes(control, List.of(builder), credentials, model.findings, "upload");
         senders = IntStream.range(0, Math.clamp(data.parts, 1, data.uploadConnections))
-                .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), token, data.uploadConnections))
+                .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), credentials, data.uploadConnections))
                 .toList();
         placement = new Placement(dataset, cluster, committers);
         verifier = reader(loops.create("verify"), Reader.Protocol.RESP, 8);
     }
 
     HttpNodes nodes(EventLoop loop, Role role, String purpose) {
-        return new HttpNodes(loop, cluster.with(role), token, model.findings, purpose);
+        return new HttpNodes(loop, cluster.with(role), credentials, model.findings, purpose);
     }
 
     Reader reader(EventLoop loop, Reader.Protocol protocol, int connections) {
-        Reader reader = new Reader(loop, cluster.with(Role.SERVE), token, model, protocol, connections);
+        Reader reader = new Reader(loop, cluster.with(Role.SERVE), credentials, model, protocol, connections);
         readers.add(reader);
         return reader;
     }

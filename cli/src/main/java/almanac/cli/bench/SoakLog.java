@@ -32,9 +32,7 @@ final class SoakLog {
         this.usage = run.usage;
         this.file = file;
         EventLoop loop = run.loops.create("metrics");
-        run.cluster
-                .nodes()
-                .forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.cluster.adminToken(), 1)));
+        run.cluster.nodes().forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.credentials, 1)));
     }
 
     List<Double> seconds() {

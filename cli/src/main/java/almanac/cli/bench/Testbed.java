@@ -35,20 +35,11 @@ final class Testbed implements AutoCloseable {
     /** Starts a new cluster, unless the options name a running one. */
     ClusterConfig start() throws IOException, InterruptedException {
         if (options.running != null) {
-            return withoutTls(ClusterConfig.read(options.running));
+            return ClusterConfig.read(options.running);
         }
         LocalCluster cluster = create();
-        ClusterConfig config = withoutTls(cluster.config());
         cluster.up();
-        return config;
-    }
-
-    private static ClusterConfig withoutTls(ClusterConfig config) {
-        if (config.usesTls()) {
-            throw new BenchException(
-                    "the benchmarks don't speak TLS. Use a cluster without it; beyond loopback, that takes allow_plaintext_network=true");
-        }
-        return config;
+        return cluster.config();
     }
 
     private synchronized LocalCluster create() throws IOException {

@@ -2,6 +2,7 @@ package almanac.cli.bench;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -51,6 +52,12 @@ abstract class UnderLoad extends Benchmark {
     @Override
     final void measure(Run run, Testbed testbed, Report report) throws IOException, InterruptedException {
         setUp(run, report);
+        if (load.startAtSeconds > 0) {
+            Duration left = Duration.between(Instant.now(), Instant.ofEpochSecond(load.startAtSeconds));
+            report.line(
+                    left.isNegative() ? "LATE" : "waiting", "%d s", left.abs().toSeconds());
+            Thread.sleep(left);
+        }
         Timings timings = new Timings();
         Traffic traffic = new Traffic(run, load, peakEdits(), timings);
         Thread.sleep(Duration.ofSeconds(load.warmUpSeconds));

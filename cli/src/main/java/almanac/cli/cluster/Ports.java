@@ -95,7 +95,7 @@ public final class Ports {
         }
     }
 
-    private static Stream<Integer> of(NodeConfig node) {
+    public static Stream<Integer> of(NodeConfig node) {
         return Stream.of(
                         node.url().getPort(),
                         node.respPort(),

@@ -4,6 +4,7 @@ import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A serving node's own copies of large files. They outlast a restart, which makes each one a checkpoint. */
 public interface MappedFiles {
@@ -12,6 +13,11 @@ public interface MappedFiles {
      * checksum is there. It takes as long as the download does. A file isn't opened again before its release.
      */
     CompletableFuture<KeyedFile> open(FileRef file);
+
+    /** The same, but a download first tries the serving node {@code source}, if there is one, to spare the store. */
+    default CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source) {
+        return open(file);
+    }
 
     /** Deletes the local copy. Soon after, reading it throws {@link IllegalStateException}. */
     void release(FileRef file);

@@ -208,7 +208,7 @@ public final class Copies {
 
     private boolean stage(Staging.Stage stage) {
         staged.add(stage);
-        node.await(openFiles.acquire(stage.file()));
+        node.await(openFiles.acquire(stage.file(), stage.source()));
         return true;
     }
 

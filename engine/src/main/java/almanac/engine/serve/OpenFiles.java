@@ -9,6 +9,7 @@ import almanac.format.KeyedFile;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The files that a serving node has at hand, each for as long as some view or staging uses it. */
 final class OpenFiles {
@@ -42,6 +43,11 @@ final class OpenFiles {
 
     /** Each call is matched by one {@link #release}, even if the future fails. */
     CompletableFuture<KeyedFile> acquire(FileRef file) {
+        return acquire(file, null);
+    }
+
+    /** The same, trying first a serving node that has the file. */
+    CompletableFuture<KeyedFile> acquire(FileRef file, @Nullable String source) {
         if (!(file.address() instanceof Address.Stored)) {
             return node.files().readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of);
         }
@@ -49,7 +55,7 @@ final class OpenFiles {
         if (entry == null || entry.file.isCompletedExceptionally()) {
             int users = entry == null ? 0 : entry.users;
             maps -= entry != null && entry.mapped ? 1 : 0;
-            entry = load(file);
+            entry = load(file, source);
             entry.users = users;
             open.put(file, entry);
         }
@@ -74,12 +80,12 @@ final class OpenFiles {
         }
     }
 
-    private Open load(FileRef file) {
+    private Open load(FileRef file, @Nullable String source) {
         if (file.length() < MAP_MULTIPLE * node.sizes().inlineBytes() || maps >= MAX_MAPS) {
             return new Open(node.files().readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of), false);
         }
         maps++;
-        return new Open(disk.open(file), true);
+        return new Open(disk.open(file, source), true);
     }
 
     private void close(FileRef file, Open entry) {

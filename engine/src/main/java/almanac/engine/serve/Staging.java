@@ -4,15 +4,15 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
 import almanac.engine.port.PointerStore;
+import almanac.engine.task.Signal;
 import almanac.format.Address;
 import almanac.format.FileRef;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a table's copies fetch large files before the swap that brings them in. It is only a prefetch: a copy that misses
@@ -24,8 +24,16 @@ public final class Staging {
     /** The deadline allows for a copy that fetches at least this fast. */
     private static final long BYTES_PER_MILLI = 20_000;
 
-    /** Asks a serving node to fetch a file, and to keep it until the record that guards it is gone. */
-    public record Stage(TableName table, PointerStore.Condition guard, FileRef file) implements Call<Boolean> {
+    /**
+     * Asks a serving node to fetch a file, and to keep it until the record that guards it is gone.
+     *
+     * @param source a serving node that has the file, or null for the store
+     */
+    public record Stage(
+            TableName table,
+            PointerStore.Condition guard,
+            FileRef file,
+            @Nullable String source) implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {
             return Boolean.class;
@@ -36,41 +44,47 @@ public final class Staging {
     private final TableName table;
     private final PointerStore.Condition guard;
     private final Set<FileRef> sent = new HashSet<>();
-    private final Map<String, List<CompletableFuture<Boolean>>> pending = new TreeMap<>();
+    private final Spread spread;
+    private final Signal ended = new Signal();
     private long bytes;
 
     public Staging(Node node, TableName table, PointerStore.Condition guard) {
         this.node = node;
         this.table = table;
         this.guard = guard;
+        this.spread = new Spread(node.members()::isLive);
     }
 
     public void add(List<FileRef> files) {
         for (FileRef file : files) {
             if (file.address() instanceof Address.Stored && sent.add(file)) {
                 bytes += file.length();
-                for (String holder : node.placement(table).holders()) {
-                    pending.computeIfAbsent(holder, _ -> new ArrayList<>())
-                            .add(node.calls().send(holder, new Stage(table, guard, file), 3_600_000));
-                }
+                spread.add(file, node.placement(table).holders());
             }
         }
+        dispatch();
     }
 
     /** Waits for the copies that are making progress, up to a deadline that holds whatever they do. */
     public void await() {
         long deadline = node.nowMillis() + DEADLINE_MILLIS + bytes / BYTES_PER_MILLI;
-        pending.forEach((holder, fetches) -> {
-            long stalledAt = node.nowMillis() + STALL_MILLIS;
-            while (!fetches.isEmpty()
-                    && node.members().isLive(holder)
-                    && node.nowMillis() < Math.min(deadline, stalledAt)) {
-                node.scheduler().awaitDone(fetches.getFirst(), 100);
-                if (fetches.removeIf(CompletableFuture::isDone)) {
-                    stalledAt = node.nowMillis() + STALL_MILLIS;
-                }
-            }
-        });
-        pending.clear();
+        BooleanSupplier over = () -> !spread.isProgressingSince(node.nowMillis() - STALL_MILLIS);
+        while (!ended.awaitUntil(node.scheduler(), over, 100) && node.nowMillis() < deadline) {
+            dispatch();
+        }
+        spread.giveUp();
+    }
+
+    private void dispatch() {
+        for (Spread.Fetch fetch : spread.next(node.nowMillis())) {
+            Stage stage = new Stage(table, guard, fetch.piece().file, fetch.source());
+            CompletableFuture<Boolean> reply = node.calls().send(fetch.holder(), stage, 3_600_000);
+            node.scheduler().start("stage", () -> {
+                boolean arrived = node.await(reply.exceptionally(_ -> false));
+                spread.ended(fetch, arrived, node.nowMillis());
+                dispatch();
+                ended.raise();
+            });
+        }
     }
 }

@@ -107,7 +107,7 @@ class CopiesTest {
     void callToStageAFileThatIsGoneIsNoInternalError() {
         Scene.large(scene -> {
             FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1);
-            Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), gone);
+            Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), gone, null);
             assertRefused(
                     ErrorCode.UNAVAILABLE,
                     () -> scene.call(engine -> engine.node().members().call("serve-1", late, 1000)));

@@ -10,6 +10,8 @@ import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
+import almanac.server.store.Neighbours;
+import almanac.server.store.ObjectRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -36,6 +38,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,10 +65,15 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
+    private interface Transfer {
+        void into(ObjectStore.Sink sink) throws IOException;
+    }
+
     private final Path folder;
     private final FileStore disk;
     private final long reserveBytes;
     private final ObjectStore store;
+    private final Neighbours neighbours;
     private final FairQueue downloads;
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
@@ -77,33 +85,41 @@ public final class CopyFolder implements MappedFiles {
     private Iterator<FileRef> unwatched = Collections.emptyIterator();
     private long nextUnmapNanos = System.nanoTime();
 
-    public CopyFolder(Path folder, ObjectStore store, int threads) throws IOException {
+    public CopyFolder(Path folder, ObjectStore store, Neighbours neighbours, int threads) throws IOException {
         this(
                 folder,
                 store,
+                neighbours,
                 threads,
                 Math.min(
                         MAX_RESERVE_BYTES,
                         Files.getFileStore(Files.createDirectories(folder)).getTotalSpace() / 64));
     }
 
-    CopyFolder(Path folder, ObjectStore store, int threads, long reserveBytes) throws IOException {
+    CopyFolder(Path folder, ObjectStore store, Neighbours neighbours, int threads, long reserveBytes)
+            throws IOException {
         this.folder = folder;
         this.disk = Files.getFileStore(folder);
         this.reserveBytes = reserveBytes;
         this.store = store;
+        this.neighbours = neighbours;
         this.downloads = new FairQueue("copy-download-", threads);
         upkeep.scheduleWithFixedDelay(this::watchSome, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
     public CompletableFuture<KeyedFile> open(FileRef file) {
+        return open(file, null);
+    }
+
+    @Override
+    public CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source) {
         Path path = pathOf(file);
         synchronized (inUse) {
             inUse.add(path);
         }
         return CompletableFuture.supplyAsync(
-                () -> load(file, path), downloads.of(address(file).owner()));
+                () -> load(file, path, source), downloads.of(address(file).owner()));
     }
 
     @Override
@@ -145,7 +161,7 @@ public final class CopyFolder implements MappedFiles {
         return CompletableFuture.supplyAsync(this::scrubSome, upkeep);
     }
 
-    private KeyedFile load(FileRef file, Path path) {
+    private KeyedFile load(FileRef file, Path path, @Nullable String source) {
         try {
             if (Files.exists(path)) {
                 try {
@@ -155,7 +171,17 @@ public final class CopyFolder implements MappedFiles {
                     Files.delete(path);
                 }
             }
-            download(file, path);
+            String name = ObjectNames.of(address(file));
+            if (source != null) {
+                try {
+                    download(file, path, sink -> neighbours.stream(source, name, file.length(), sink));
+                    return map(file, path, file::verify);
+                } catch (IOException | RuntimeException e) {
+                    LOG.debug("{} didn't send a sound {}", source, name, e);
+                    Files.deleteIfExists(path);
+                }
+            }
+            download(file, path, sink -> store.stream(name, file.length(), sink).join());
             return map(file, path, file::verify);
         } catch (IOException | RuntimeException e) {
             synchronized (inUse) {
@@ -170,17 +196,13 @@ public final class CopyFolder implements MappedFiles {
     }
 
     /** The disk may be shared, so a base leaves room for edits and their runs, and a run for the pointer's log. */
-    private void download(FileRef file, Path path) throws IOException {
+    private void download(FileRef file, Path path, Transfer transfer) throws IOException {
         long keptBytes = address(file).kind() == Address.Kind.RUN ? reserveBytes / 4 : reserveBytes;
         if (disk.getUsableSpace() - file.length() < keptBytes) {
             throw new IOException("the disk is full; drop tables or add space");
         }
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            store.stream(
-                            ObjectNames.of(address(file)),
-                            file.length(),
-                            (position, piece) -> write(channel, position, piece))
-                    .join();
+            transfer.into((position, piece) -> write(channel, position, piece));
         }
     }
 
@@ -289,7 +311,12 @@ public final class CopyFolder implements MappedFiles {
     }
 
     private Path pathOf(FileRef file) {
-        return folder.resolve(ObjectNames.of(address(file)).replace('/', '-'));
+        return pathOf(ObjectNames.of(address(file)));
+    }
+
+    /** Where an object's copy is, if this node has one. */
+    public Path pathOf(String name) {
+        return folder.resolve(ObjectRules.checkName(name).replace('/', '-'));
     }
 
     private static Address.Stored address(FileRef file) {

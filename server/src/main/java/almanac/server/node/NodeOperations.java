@@ -2,14 +2,17 @@ package almanac.server.node;
 
 import almanac.engine.Engine;
 import almanac.engine.task.Tasks;
+import almanac.server.copy.CopyFolder;
 import almanac.server.http.Operations;
 import almanac.server.net.PeerNetwork;
+import almanac.server.store.Neighbours;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's health, status and metrics, and its door for other nodes. */
 final class NodeOperations implements Operations {
@@ -31,11 +35,13 @@ final class NodeOperations implements Operations {
     private final Engine engine;
     private final PeerNetwork network;
     private final NodeStatus status;
+    private final @Nullable CopyFolder copies;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Series, Timer> timers = new ConcurrentHashMap<>();
     private final Map<String, AtomicLong> gauges = new HashMap<>();
 
-    NodeOperations(Engine engine, PeerNetwork network, NodeStatus status) {
+    NodeOperations(Engine engine, PeerNetwork network, NodeStatus status, @Nullable CopyFolder copies) {
+        this.copies = copies;
         this.engine = engine;
         this.network = network;
         this.status = status;
@@ -66,11 +72,19 @@ final class NodeOperations implements Operations {
 
     @Override
     public boolean handleInternal(HttpServerRequest request) {
-        boolean isCall = HttpPeers.PATH.equals(request.path());
-        if (isCall) {
+        String path = request.path();
+        if (HttpPeers.PATH.equals(path)) {
             HttpPeers.serve(request, network, engine);
+            return true;
         }
-        return isCall;
+        if (copies != null && path.startsWith(Neighbours.PATH) && network.isFromNode(request)) {
+            Future.succeededFuture(path.substring(Neighbours.PATH.length()))
+                    .compose(name ->
+                            request.response().sendFile(copies.pathOf(name).toString()))
+                    .onFailure(_ -> request.connection().close());
+            return true;
+        }
+        return false;
     }
 
     private Timer timer(Series series) {

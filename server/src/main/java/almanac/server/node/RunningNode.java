@@ -5,7 +5,6 @@ import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.Sha256;
-import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Limit;
@@ -20,6 +19,7 @@ import almanac.server.pointer.RemotePointerStore;
 import almanac.server.resp.RespServer;
 import almanac.server.s3.ObjectStores;
 import almanac.server.sort.ParallelRowSorter;
+import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -81,12 +81,15 @@ public final class RunningNode implements AutoCloseable {
             sorter = own(new ParallelRowSorter(
                     folder.resolve("scratch"), threads, Runtime.getRuntime().maxMemory() / 2));
         }
-        MappedFiles disk = self.has(Role.SERVE)
+        Roster roster = own(new Roster(cluster, self.id()));
+        CopyFolder disk = self.has(Role.SERVE)
                 ? new CopyFolder(
-                        folder.resolve("copies"), store, Math.clamp(Math.ceilDiv(cores / 4, servingHere), 2, 6))
+                        folder.resolve("copies"),
+                        store,
+                        Neighbours.overHttp(id -> roster.current().node(id), network),
+                        Math.clamp(Math.ceilDiv(cores / 4, servingHere), 2, 6))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
-        Roster roster = own(new Roster(cluster, self.id()));
         NodeStatus status = new NodeStatus(roster, self, engine, pointerService, storeService);
         engine.start();
         roster.follow(changed -> {
@@ -95,7 +98,7 @@ public final class RunningNode implements AutoCloseable {
         });
 
         int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
-        new HttpApi(roster, self, network, engine, new NodeOperations(engine, network, status))
+        new HttpApi(roster, self, network, engine, new NodeOperations(engine, network, status, disk))
                 .listen(PeerNetwork.eventLoops(loops), loops);
         if (self.has(Role.SERVE)) {
             int respLoops = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));

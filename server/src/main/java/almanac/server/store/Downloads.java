@@ -30,7 +30,8 @@ final class Downloads {
                 .or(millis -> millis > PAUSE_OF_A_SUSPECT_MILLIS && replica.isSuspect() && dispensable);
         Line.Download download;
         try {
-            download = line.download(replica.node(), name, patience).join();
+            download =
+                    line.download(replica.node(), Wire.OBJECT + name, patience).join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof AlmanacException) {
                 return Wire.Found.UNSURE;

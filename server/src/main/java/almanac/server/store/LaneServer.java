@@ -38,7 +38,12 @@ final class LaneServer implements AutoCloseable {
     private static final long MAX_SENDER_PAUSE_MILLIS = 15_000;
 
     /** What both lanes serve. A node that isn't ready takes puts and serves what it has, but vouches for no absence. */
-    record Node(LocalObjects objects, LocalReads reads, BooleanSupplier recovered, BooleanSupplier ready) {}
+    record Node(
+            LocalObjects objects, LocalReads reads, Puller puller, BooleanSupplier recovered, BooleanSupplier ready) {}
+
+    interface Puller {
+        void pull(Wire.Pull pull) throws IOException;
+    }
 
     private interface Step {
         void run() throws IOException;
@@ -104,8 +109,8 @@ final class LaneServer implements AutoCloseable {
         } else if (path.equals(Wire.READ)) {
             request.body().onSuccess(body -> guarded(request, () -> read(request, Wire.RANGES.decode(body))));
         } else {
-            // Freeing files is slow, and mustn't hold up reads.
-            ExecutorService pool = path.equals(Wire.DELETE) || path.equals(Wire.VERIFY) ? writers : readers;
+            // Freeing and copying files is slow, and mustn't hold up reads.
+            ExecutorService pool = List.of(Wire.DELETE, Wire.VERIFY, Wire.PULL).contains(path) ? writers : readers;
             request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(path, body))));
         }
     }
@@ -127,6 +132,10 @@ final class LaneServer implements AutoCloseable {
             }
             case Wire.DELETE -> {
                 node.objects.delete(Wire.NAMES.decode(body));
+                yield Buffer.buffer();
+            }
+            case Wire.PULL -> {
+                node.puller.pull(Wire.PULLED.decode(body));
                 yield Buffer.buffer();
             }
             case Wire.VERIFY -> {

@@ -29,6 +29,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop with its own connections to one lane of the store nodes. Any thread may call it. */
@@ -62,11 +63,17 @@ final class Line {
     private final Set<Call<?>> calls = ConcurrentHashMap.newKeySet();
     private final Lane lane;
     private final PeerNetwork network;
+    private final ToIntFunction<NodeConfig> port;
     private final Context context;
     private final HttpClient client;
     private volatile boolean closed;
 
     Line(Vertx loops, Lane lane, PeerNetwork network) {
+        this(loops, lane, network, node -> requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort()));
+    }
+
+    Line(Vertx loops, Lane lane, PeerNetwork network, ToIntFunction<NodeConfig> port) {
+        this.port = port;
         this.lane = lane;
         this.network = network;
         this.context = ((VertxInternal) loops).createEventLoopContext();
@@ -116,8 +123,8 @@ final class Line {
     }
 
     /** The patience applies to the wait for the answer, and then to each pause in its body. */
-    CompletableFuture<Download> download(NodeConfig node, String name, LongPredicate givesUpAfterMillis) {
-        return start(node, HttpMethod.GET, Wire.OBJECT + name, givesUpAfterMillis, (request, call) -> {
+    CompletableFuture<Download> download(NodeConfig node, String path, LongPredicate givesUpAfterMillis) {
+        return start(node, HttpMethod.GET, path, givesUpAfterMillis, (request, call) -> {
             IncomingBody body = new IncomingBody(request.connection(), givesUpAfterMillis.or(millis -> closed));
             request.send().onComplete((response, failure) -> {
                 if (failure != null) {
@@ -153,8 +160,7 @@ final class Line {
             calls.remove(call);
             sender.set((request, ended) -> request.reset());
         });
-        int port = requireNonNull(lane == Lane.PROMPT ? node.storePort() : node.bulkPort());
-        RequestOptions options = network.request(method, node.host(), port, path);
+        RequestOptions options = network.request(method, node.host(), port.applyAsInt(node), path);
         if (lane == Lane.PROMPT) {
             // Calls that queue for a frozen node leave the queue before its connections are given up. Otherwise each
             // would then open a connection, all at once, on the loop that the other nodes' calls need.

@@ -3,17 +3,24 @@ package almanac.server.store;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One put: sent to all of the object's holders, and done when a majority has saved it. The last holder carries on
  * alone. One that trails by too much is left to repair, unless the put turns out to need it.
+ *
+ * <p>A large bulk object is sent to one holder, and the others pull it from there. So an upload crosses its builder's
+ * link once, and not three times. Whenever that fails, the object is sent directly.
  */
 final class MajorityPut {
     private static final int OVERHEAD_BYTES = 4096;
+    private static final long FIRST_HOLDERS_SILENCE_MILLIS = 1000;
 
     private final Line line;
     private final Lane lane;
@@ -26,6 +33,7 @@ final class MajorityPut {
     private final List<Replica> heldBack = new ArrayList<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
+    private @Nullable Replica source;
     private boolean decided;
     private int saved;
     private @Nullable Throwable failure;
@@ -40,11 +48,32 @@ final class MajorityPut {
         this.holders = placement.holders(name);
     }
 
-    synchronized CompletableFuture<Void> start() {
+    CompletableFuture<Void> start() {
+        Replica first =
+                holders.stream().filter(holder -> !isBehind(holder)).findFirst().orElse(null);
+        if (lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES || majority == 1 || first == null) {
+            sendToTheRest(null);
+        } else {
+            LongPredicate patience = patience(first).or(_ -> first.silentMillis() > FIRST_HOLDERS_SILENCE_MILLIS);
+            line.put(first.node(), name, prefix, content, patience)
+                    .whenComplete((_, failed) -> sendToTheRest(failed == null ? first : null));
+        }
+        return result;
+    }
+
+    private boolean isBehind(Replica holder) {
         long maxTrailingBytes = lane == Lane.PROMPT ? 32 << 20 : 512 << 20;
+        return holder.isSuspect() || holder.trailingBytes(lane).get() > maxTrailingBytes;
+    }
+
+    private synchronized void sendToTheRest(@Nullable Replica savedAt) {
+        source = savedAt;
         for (Replica holder : holders) {
-            boolean behind = holder.isSuspect() || holder.trailingBytes(lane).get() > maxTrailingBytes;
-            (behind ? heldBack : sending).add(holder);
+            if (holder.equals(savedAt)) {
+                saved++;
+            } else {
+                (isBehind(holder) ? heldBack : sending).add(holder);
+            }
         }
         List.copyOf(sending).forEach(this::send);
         if (saved + sending.size() < majority) {
@@ -53,7 +82,6 @@ final class MajorityPut {
             Runnable cancel = line.after(lane == Lane.PROMPT ? 50 : 2000, this::sendHeldBack);
             result.whenComplete((done, failed) -> cancel.run());
         }
-        return result;
     }
 
     private synchronized void sendHeldBack() {
@@ -66,14 +94,22 @@ final class MajorityPut {
     }
 
     private void send(Replica holder) {
+        Supplier<CompletableFuture<Buffer>> put =
+                () -> line.put(holder.node(), name, prefix, content, patience(holder));
+        CompletableFuture<Buffer> sent = source == null
+                ? put.get()
+                : line.post(
+                                holder.node(),
+                                Wire.PULL,
+                                Wire.PULLED.encode(new Wire.Pull(source.node().id(), name)),
+                                patience(holder))
+                        .exceptionallyCompose(_ -> put.get());
+        sent.whenComplete((_, failed) -> answered(holder, failed == null ? null : AlmanacException.unwrap(failed)));
+    }
+
+    private LongPredicate patience(Replica holder) {
         long waitedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-        line.put(
-                        holder.node(),
-                        name,
-                        prefix,
-                        content,
-                        millis -> Patience.isOver(lane, holder, waitedMillis + millis, content.length))
-                .whenComplete((body, failed) -> answered(holder, failed));
+        return millis -> Patience.isOver(lane, holder, waitedMillis + millis, content.length);
     }
 
     private synchronized void answered(Replica holder, @Nullable Throwable failed) {

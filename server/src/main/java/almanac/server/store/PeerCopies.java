@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -62,6 +63,15 @@ final class PeerCopies {
             release(batch);
         }
         return settled;
+    }
+
+    /** Saves a large object as its put would have, but with the peer's bytes. */
+    void pull(Replica peer, String name) {
+        Wire.Found found = Downloads.fetch(
+                line, peer, name, true, source -> objects.saveLarge(name, source, Purpose.BULK_PUT, _ -> true));
+        if (found != Wire.Found.YES) {
+            throw ErrorCode.UNAVAILABLE.because(peer.node().id() + " didn't send " + name);
+        }
     }
 
     private void copyBatch(Replica peer, List<Seal> batch, Purpose purpose) throws IOException {

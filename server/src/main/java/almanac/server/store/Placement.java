@@ -32,6 +32,13 @@ final class Placement {
         return nodes;
     }
 
+    Replica node(String id) {
+        return nodes.stream()
+                .filter(each -> each.node().id().equals(id))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(id + " is not a store node here"));
+    }
+
     /** Every node, in the object's order of preference. The first {@link #replicas} are to hold it. */
     List<Replica> ranked(String name) {
         long hash = HASH.hashCharsToLong(name);

@@ -7,8 +7,7 @@ import java.nio.ByteBuffer;
 /** Reads a sealed object from start to end, and hands out only content that has passed its checksums. */
 final class SealedReader {
     private static final int PIECE_BYTES = 128 * Seal.BLOCK_BYTES;
-    private static final ThreadLocal<ByteBuffer> PIECE =
-            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PIECE_BYTES));
+    static final ThreadLocal<ByteBuffer> PIECE = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PIECE_BYTES));
 
     interface Pieces {
         void accept(long position, ByteBuffer piece) throws IOException;

@@ -59,14 +59,19 @@ public final class StoreService implements AutoCloseable {
         settings = StoreSettings.of(cluster);
         objects = new LocalObjects(cluster.folderOf(node).resolve("store"), settings);
         reads = new LocalReads(objects.catalog());
-        LaneServer.Node served = new LaneServer.Node(objects, reads, () -> recovered, this::isReady);
-        prompt = new LaneServer(Lane.PROMPT, served, network);
-        bulk = new LaneServer(Lane.BULK, served, network);
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);
         repairs = new Line(repairLoops, Lane.BULK, network);
         Replica.watch(peers, probes);
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
+        LaneServer.Node served = new LaneServer.Node(
+                objects,
+                reads,
+                pull -> copies.pull(placement.node(pull.source()), pull.name()),
+                () -> recovered,
+                this::isReady);
+        prompt = new LaneServer(Lane.PROMPT, served, network);
+        bulk = new LaneServer(Lane.BULK, served, network);
         followers = peers.stream()
                 .map(peer -> new PeerFollower(
                         peer,

@@ -20,6 +20,7 @@ final class Wire {
     static final String DELETE = "/store/1/delete";
     static final String ARRIVALS = "/store/1/arrivals";
     static final String VERIFY = "/store/1/verify";
+    static final String PULL = "/store/1/pull";
     /** Followed by a name. The body of a PUT, and of the answer to a GET, is the sealed object. */
     static final String OBJECT = "/store/1/object/";
 
@@ -50,6 +51,9 @@ final class Wire {
     record Query(String prefix, String after, int limit) {}
 
     record Listing(boolean ready, List<Seal> seals) {}
+
+    /** Stands in for the put of a large object that the store node {@code source} has saved. */
+    record Pull(String source, String name) {}
 
     record Cursor(long run, long arrival) {
         static final Cursor START = new Cursor(0, 0);
@@ -120,6 +124,8 @@ final class Wire {
     static final Codec<Query> QUERY = new Codec<>(
             (out, query) -> text(text(out, query.prefix), query.after).appendInt(query.limit),
             in -> new Query(text(in), text(in), in.getInt()));
+    static final Codec<Pull> PULLED =
+            new Codec<>((out, pull) -> text(text(out, pull.source), pull.name), in -> new Pull(text(in), name(in)));
     static final Codec<Listing> LISTING = new Codec<>(
             (out, listing) -> SEALS.writer.accept(flag(out, listing.ready), listing.seals),
             in -> new Listing(in.get() != 0, SEALS.reader.apply(in)));

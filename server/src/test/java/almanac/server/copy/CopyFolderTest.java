@@ -13,6 +13,7 @@ import almanac.format.FileLayout;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.KeyedFileWriter;
+import almanac.server.store.Neighbours;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -32,6 +33,10 @@ class CopyFolderTest {
     private static final byte[] CONTENT = new KeyedFileWriter(new FileLayout(0, false, 0), 0).finish();
     private static final FileRef FILE = FileRef.inlineKeyed(CONTENT).at(new Address.Stored(Address.Kind.BASE, 1, 1));
     private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
+
+    private static final Neighbours NOBODY = (node, _, _, _) -> {
+        throw new IOException(node + " is down");
+    };
 
     @TempDir
     Path folder;
@@ -81,7 +86,7 @@ class CopyFolderTest {
 
     @Test
     void downloadLeavesTheReserveAloneButAFileThatIsThereNeedsNoRoom() throws IOException {
-        CopyFolder full = new CopyFolder(folder, new OneObject(), 1, Long.MAX_VALUE);
+        CopyFolder full = new CopyFolder(folder, new OneObject(), NOBODY, 1, Long.MAX_VALUE);
         assertThatThrownBy(full.open(FILE)::join).hasMessageContaining("the disk is full");
         assertThat(folder).isEmptyDirectory();
 
@@ -90,11 +95,22 @@ class CopyFolderTest {
                 .isEqualTo(CONTENT);
     }
 
+    @Test
+    void fileComesFromTheStoreWhenANeighbourIsDownOrSendsDamage() throws IOException {
+        Neighbours damaged = (_, _, length, sink) -> sink.accept(0, ByteBuffer.allocate(length));
+        for (Neighbours neighbours : List.of(NOBODY, damaged)) {
+            CopyFolder copies = new CopyFolder(folder, new OneObject(), neighbours, 1, 0);
+            assertThat(copies.open(FILE, "serve-2").join().bytes().toArray(ValueLayout.JAVA_BYTE))
+                    .isEqualTo(CONTENT);
+            Files.delete(onlyFile());
+        }
+    }
+
     /** The file is made old, so that a write in the same tick of the clock as its download still shows. */
     private CopyFolder restarted() throws IOException {
-        new CopyFolder(folder, new OneObject(), 1, 0).open(FILE).join();
+        new CopyFolder(folder, new OneObject(), NOBODY, 1, 0).open(FILE).join();
         Files.setLastModifiedTime(onlyFile(), LONG_AGO);
-        return new CopyFolder(folder, new OneObject(), 1, 0);
+        return new CopyFolder(folder, new OneObject(), NOBODY, 1, 0);
     }
 
     private void flipAByte() throws IOException {

@@ -86,6 +86,13 @@ public final class StoreCluster implements AutoCloseable {
         running.put(node, StoreService.start(config, nodes.get(node), NETWORK));
     }
 
+    /** Starts a node that knows of no other. */
+    void startAlone(int node) {
+        var alone = new ClusterConfig(folder, List.of(nodes.get(node)), settings);
+        running.put(node, StoreService.start(alone, nodes.get(node), NETWORK));
+        await("the node is ready", running.get(node)::isReady);
+    }
+
     void stop(int node) {
         running.remove(node).close();
     }

@@ -1,0 +1,209 @@
+package almanac.server.store;
+
+import static almanac.engine.port.ObjectStore.Lane.BULK;
+import static almanac.engine.port.ObjectStore.Lane.PROMPT;
+import static almanac.server.store.ObjectStoreContract.contentOf;
+import static almanac.server.store.StoreCluster.await;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.ObjectStore.Lane;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StoreDiskFaultTest extends StoreScenario {
+    @Test
+    void corruptCopiesAreNeverServedAndAreReplaced() throws IOException {
+        start(3, Map.of("store_scrub_pause_millis", "20", "store_scrub_mib_per_second", "1000"));
+        putSome("rot");
+        IntStream.range(0, 3).forEach(node -> cluster.awaitObjects(node, saved.size()));
+        forgetMemory();
+        for (String name : saved.keySet()) {
+            corrupt(0, name);
+            corrupt(1, name);
+        }
+        assertAllReadable();
+
+        for (int node : List.of(0, 1)) {
+            await(
+                    "the node has found and replaced them all",
+                    () -> cluster.status(node, "corrupt_objects_found") >= saved.size()
+                            && cluster.status(node, "repair_backlog") == 0);
+        }
+        cluster.stop(2);
+        cluster.stop(1);
+        assertContents();
+    }
+
+    @Test
+    void theOnlyCopyBeingCorruptIsUnavailableNotMissing() throws IOException {
+        start(1, Map.of());
+        putSome("rot");
+        forgetMemory();
+        for (Map.Entry<String, Integer> object : saved.entrySet()) {
+            String name = object.getKey();
+            int length = object.getValue();
+            corrupt(0, name);
+            assertFails(cluster.client().stream(name, length, (position, piece) -> {}), ErrorCode.UNAVAILABLE);
+            assertFails(cluster.client().get(name, length - 1, 1, PROMPT), ErrorCode.UNAVAILABLE);
+        }
+        assertThat(cluster.status(0, "corrupt_objects_found")).isEqualTo(saved.size());
+    }
+
+    @Test
+    void largeFilesThatAreCutShortOrLoseTheirHeaderAreReplaced() throws IOException {
+        start(2, Map.of("store_scrub_mib_per_second", "1000"));
+        put("cut", LARGE, BULK);
+        put("headless", LARGE, BULK);
+        Path cut = ((Stored.InFile) cluster.node(0).catalog().find("cut")).path();
+        Path headless = ((Stored.InFile) cluster.node(0).catalog().find("headless")).path();
+        cluster.stop(0);
+        Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), LARGE / 2));
+        Files.write(headless, new byte[LARGE]);
+        cluster.startAll();
+        assertContents();
+
+        await("both files are replaced", () -> Files.notExists(cut) && Files.notExists(headless));
+        cluster.stop(1);
+        assertContents();
+    }
+
+    @Test
+    void aFileThatHasVanishedFromItsOnlyNodeKeepsNoOtherFromBecomingReady() throws IOException {
+        start(2, Map.of());
+        cluster.stop(1);
+        putOnlyAt(0, "vanished", new byte[LARGE]);
+        Files.delete(((Stored.InFile) cluster.node(0).catalog().find("vanished")).path());
+
+        cluster.startAll();
+        assertFails(cluster.client().stream("vanished", LARGE, (position, piece) -> {}), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void aLargePutThatFindsNoWriterInTimeIsDropped() throws IOException {
+        start(1, Map.of());
+        int port = cluster.config().nodes().getFirst().storePort();
+        StringBuilder head = new StringBuilder("PUT " + Wire.OBJECT + "stuck HTTP/1.1\r\nHost: store\r\n");
+        StoreCluster.NETWORK
+                .request(HttpMethod.PUT, "127.0.0.1", port, "/")
+                .getHeaders()
+                .forEach(header -> head.append(header.getKey() + ": " + header.getValue() + "\r\n"));
+        head.append("Content-Length: " + LARGE + "\r\n\r\n");
+        List<Socket> senders = new ArrayList<>();
+        try {
+            // Senders that pause hold the writers, as a stalled disk would. Any one of them may be the one left over.
+            for (int i = 0; i <= LaneServer.WRITERS; i++) {
+                senders.add(new Socket(InetAddress.getLoopbackAddress(), port));
+                senders.getLast().setSoTimeout(1);
+                senders.getLast().getOutputStream().write(head.toString().getBytes(US_ASCII));
+            }
+            await("a put is dropped", () -> senders.stream().anyMatch(StoreDiskFaultTest::hasEnded));
+            assertThat(senders).filteredOn(StoreDiskFaultTest::hasEnded).hasSize(1);
+        } finally {
+            for (Socket sender : senders) {
+                sender.close();
+            }
+        }
+        putSome("after");
+        assertAllReadable();
+    }
+
+    @Test
+    void aFullDiskRefusesUploadsThenBulkThenPromptAndRecovers() {
+        start(1, Map.of("store_capacity_bytes", "" + (16 << 20), "store_log_file_bytes", "100000"));
+        List<String> names = new ArrayList<>();
+        fill("bulk", LARGE, BULK, names);
+        await("uploads are turned away", () -> !cluster.client().hasRoomForUploads());
+        int bulkObjects = names.size();
+        fill("prompt", 50_000, PROMPT, names);
+        assertThat(names.size() - bulkObjects).as("puts that the reserve took").isGreaterThan(10);
+        assertAllReadable();
+
+        cluster.client().delete(names).join();
+        saved.clear();
+        await("uploads are welcome", () -> cluster.client().hasRoomForUploads());
+        putSome("after");
+        assertAllReadable();
+    }
+
+    @Test
+    void nodesWithFullDisksStillBecomeReady() {
+        start(3, Map.of("store_capacity_bytes", "" + (4 << 20)));
+        cluster.stop(2);
+        fill("prompt", 50_000, PROMPT, new ArrayList<>());
+        cluster.stopAll();
+
+        cluster.startAll();
+        assertContents();
+    }
+
+    @Test
+    void aFewSurvivorsDoNotPinTheirLogs() {
+        start(1, Map.of("store_log_file_bytes", "50000", "store_repair_millis", "2"));
+        IntStream.range(0, 100).forEach(i -> put("pack/" + i, 5000, PROMPT));
+        List<String> doomed =
+                saved.keySet().stream().filter(name -> !name.endsWith("0")).toList();
+        cluster.client().delete(doomed).join();
+        doomed.forEach(saved::remove);
+        await("the logs are compacted", () -> cluster.status(0, "files") <= 3);
+        assertAllReadable();
+
+        cluster.stopAll();
+        cluster.startAll();
+        assertAllReadable();
+    }
+
+    private void fill(String prefix, int length, Lane lane, List<String> names) {
+        assertThatThrownBy(() -> {
+                    while (names.size() < 1000) {
+                        put(prefix + "/" + names.size(), length, lane);
+                        names.add(prefix + "/" + names.size());
+                    }
+                })
+                .cause()
+                .isInstanceOfSatisfying(
+                        AlmanacException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.STORAGE_FULL));
+    }
+
+    /** Flips a bit of the object's last byte. */
+    private void corrupt(int node, String name) throws IOException {
+        Stored stored = cluster.node(node).catalog().find(name);
+        int last = stored.seal().sealedBytes() - 1;
+        ByteBuffer wrong =
+                ByteBuffer.wrap(new byte[] {(byte) (contentOf(name, saved.get(name))[saved.get(name) - 1] ^ 1)});
+        switch (stored) {
+            case Stored.InLog record -> record.file().channel().write(wrong, (long) LogFile.sealedAt(record) + last);
+            case Stored.InFile file -> {
+                try (FileChannel channel = FileChannel.open(file.path(), StandardOpenOption.WRITE)) {
+                    channel.write(wrong, last);
+                }
+            }
+        }
+    }
+
+    private static boolean hasEnded(Socket socket) {
+        try {
+            socket.getInputStream().readAllBytes();
+            return true;
+        } catch (IOException e) {
+            return !(e instanceof SocketTimeoutException);
+        }
+    }
+}
