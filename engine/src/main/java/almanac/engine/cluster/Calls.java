@@ -20,9 +20,13 @@ import org.slf4j.LoggerFactory;
 public final class Calls {
     private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
 
-    private record Handler<C extends Call<R>, R>(Class<C> type, Function<C, R> answer) {
-        R handle(Object call) {
-            return answer.apply(type.cast(call));
+    private record Handler<C extends Call<R>, R>(Class<C> type, Function<C, CompletableFuture<R>> begin) {
+        CompletableFuture<R> handle(Object call) {
+            try {
+                return begin.apply(type.cast(call));
+            } catch (RuntimeException e) {
+                return CompletableFuture.failedFuture(e);
+            }
         }
     }
 
@@ -39,14 +43,19 @@ public final class Calls {
 
     /** Each call is answered in a task of its own. */
     public <C extends Call<R>, R> void answer(Class<C> type, Function<C, R> answer) {
-        handlers.put(type.getName(), new Handler<>(type, answer));
+        answerLater(type, call -> scheduler.spawn(() -> answer.apply(call)));
     }
 
-    /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. */
+    /** For calls so frequent that a task each would count. {@code begin} runs in the caller's task, and must not wait. */
+    public <C extends Call<R>, R> void answerLater(Class<C> type, Function<C, CompletableFuture<R>> begin) {
+        handlers.put(type.getName(), new Handler<>(type, begin));
+    }
+
+    /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. Tasks only. */
     public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
         String name = call.getClass().getName();
         if (node.equals(self)) {
-            return scheduler.spawn(() -> call.replyType().cast(handler(name).handle(call)));
+            return handle(name, call).thenApply(call.replyType()::cast);
         }
         byte[] message = Cbor.encode(call, new Encoder().text(name)).toBytes();
         return peers.send(node, message, timeoutMillis).thenApply(reply -> {
@@ -62,22 +71,33 @@ public final class Calls {
         Decoder in = new Decoder(message);
         Handler<?, ?> handler = handler(in.text());
         Object call = Cbor.decode(message, in.position(), handler.type());
-        return scheduler.spawn(() -> {
-            try {
-                return reply(true, handler.handle(call));
-            } catch (AlmanacException e) {
-                return reply(false, e.problem());
-            } catch (MissingObjectException e) {
-                // A call that came late, after the cleaner took what it names.
-                return reply(
-                        false,
-                        new Problem(ErrorCode.UNAVAILABLE, "Node " + self + " was too late. Try again.", Map.of()));
-            } catch (RuntimeException e) {
-                LOG.warn("{} failed", handler.type().getName(), e);
-                return reply(
-                        false, new Problem(ErrorCode.INTERNAL, "Node " + self + " failed; see its log.", Map.of()));
+        return scheduler
+                .spawn(() -> handler.handle(call)
+                        .handle((value, failure) -> failure == null
+                                ? reply(true, value)
+                                : reply(false, problemOf(handler, AlmanacException.unwrap(failure)))))
+                .thenCompose(reply -> reply);
+    }
+
+    private CompletableFuture<?> handle(String name, Object call) {
+        try {
+            return handler(name).handle(call);
+        } catch (AlmanacException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Problem problemOf(Handler<?, ?> handler, Throwable failure) {
+        return switch (failure) {
+            case AlmanacException e -> e.problem();
+            // A call that came late, after the cleaner took what it names.
+            case MissingObjectException _ ->
+                new Problem(ErrorCode.UNAVAILABLE, "Node " + self + " was too late. Try again.", Map.of());
+            default -> {
+                LOG.warn("{} failed", handler.type().getName(), failure);
+                yield new Problem(ErrorCode.INTERNAL, "Node " + self + " failed; see its log.", Map.of());
             }
-        });
+        };
     }
 
     private Handler<?, ?> handler(String name) {

@@ -3,6 +3,7 @@ package almanac.engine.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.port.Scheduler;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +43,9 @@ public final class Members {
     private final Scheduler scheduler;
     private final Calls calls;
     private final Set<String> watched = new HashSet<>();
+    /** For each node, what ends the calls that wait for it. */
+    private final Map<String, Set<Runnable>> whenDown = new HashMap<>();
+
     private volatile Map<Role, List<String>> byRole;
     private volatile Predicate<String> isDraining = _ -> false;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
@@ -102,14 +107,26 @@ public final class Members {
     public <R> R call(String node, Call<R> call, long timeoutMillis) {
         CompletableFuture<R> reply = calls.send(node, call, timeoutMillis);
         // A node that seemed down beforehand gets a fair chance: it may be back.
-        boolean done = scheduler.awaitDone(reply, isLive(node) ? 100 : PING_TIMEOUT_MILLIS);
-        while (!done) {
-            if (!isLive(node)) {
-                throw ErrorCode.UNAVAILABLE.because("Node " + node + " doesn't answer. Try again.");
-            }
-            done = scheduler.awaitDone(reply, 100);
+        if (!isLive(node) && !scheduler.awaitDone(reply, PING_TIMEOUT_MILLIS) && !isLive(node)) {
+            throw silent(node);
         }
-        return scheduler.await(reply);
+        Runnable giveUp = () -> reply.completeExceptionally(silent(node));
+        Set<Runnable> waiting = whenDown.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+        waiting.add(giveUp);
+        try {
+            return scheduler.await(reply);
+        } finally {
+            waiting.remove(giveUp);
+        }
+    }
+
+    private void markDown(String node) {
+        down.add(node);
+        List.copyOf(whenDown.getOrDefault(node, Set.of())).forEach(Runnable::run);
+    }
+
+    private static AlmanacException silent(String node) {
+        return ErrorCode.UNAVAILABLE.because("Node " + node + " doesn't answer. Try again.");
     }
 
     /** Committers are watched most closely, because edits wait on them. */
@@ -143,7 +160,7 @@ public final class Members {
         if (scheduler.await(fit.exceptionally(_ -> false))) {
             down.remove(node);
         } else {
-            down.add(node);
+            markDown(node);
         }
     }
 

@@ -7,6 +7,7 @@ import almanac.engine.history.History;
 import almanac.engine.quota.Shares;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Answers {@link Write}s. It keeps a {@link TableWriter} for each busy table, and for the most recent idle ones. */
@@ -31,7 +32,7 @@ public final class Committer {
 
     public void start() {
         packs.start();
-        node.calls().answer(Write.class, this::write);
+        node.calls().answerLater(Write.class, this::write);
     }
 
     /** How many runs the tables that this node writes have beyond what their merges should leave. */
@@ -39,7 +40,7 @@ public final class Committer {
         return compactionDebt.get();
     }
 
-    private Outcome write(Write write) {
+    private CompletableFuture<Outcome> write(Write write) {
         // Outcomes and commits age from the mirror's revision, so an old mirror would have them expire early.
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
@@ -55,7 +56,9 @@ public final class Committer {
                 table -> new TableWriter(node, packs, history, table, new Merges(node, table, compactionDebt)));
         writer.add(waiting);
         forgetIdleWriter();
-        return waitingBytes.holding(tenant, waiting.bytes(), () -> node.await(waiting.outcome()));
+        waitingBytes.take(tenant, waiting.bytes());
+        // Only the writer's task completes an outcome, so this callback may touch the shares.
+        return waiting.outcome().whenComplete((_, _) -> waitingBytes.giveBack(tenant, waiting.bytes()));
     }
 
     private void forgetIdleWriter() {
