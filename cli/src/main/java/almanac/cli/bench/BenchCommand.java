@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             LookupsBenchmark.class,
             EditsBenchmark.class,
             StormBenchmark.class,
+            FailoverBenchmark.class,
             CsvCommand.class
         })
 public final class BenchCommand {}

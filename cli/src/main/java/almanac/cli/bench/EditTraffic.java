@@ -6,6 +6,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,7 +24,7 @@ final class EditTraffic {
     private final Timings timings;
     private final RandomGenerator random;
     private final LongAdder inFlight;
-    private final HttpNodes committers;
+    private final BiConsumer<Request, Consumer<Reply>> committers;
 
     // A lookup that waits for its version holds up those behind it, so the two kinds of table share no connection.
     private final Reader replacedProbes;
@@ -44,7 +46,10 @@ final class EditTraffic {
         this.timings = timings;
         this.random = random;
         this.inFlight = inFlight;
-        committers = run.nodes(loop, Role.COMMIT, "edit");
+        committers = load.hedged
+                ? new HedgingNodes(loop, run.cluster.with(Role.COMMIT), run.cluster.adminToken(), run.model.findings)
+                        ::send
+                : run.nodes(loop, Role.COMMIT, "edit")::send;
         replacedProbes = run.reader(loop, load.protocol(), load.connections);
         otherProbes = run.reader(loop, load.protocol(), load.connections);
         nanosPerProbe = (long) (1e9 / probesPerSecond);
@@ -79,7 +84,7 @@ final class EditTraffic {
         Request request = request(edit);
         inFlight.increment();
         unacknowledged++;
-        committers.send(request, reply -> {
+        committers.accept(request, reply -> {
             unacknowledged--;
             if (reply.isSuccess()) {
                 committed(edit, request, reply.json().path("version").asLong(-1));
@@ -162,7 +167,7 @@ final class EditTraffic {
 
     private void repeat(Request request, long version) {
         inFlight.increment();
-        committers.send(request, reply -> {
+        committers.accept(request, reply -> {
             if (!reply.isSuccess() || reply.json().path("version").asLong(-1) != version) {
                 run.model.findings.violation(() -> "%s got version %d, and then under the same key %d %s"
                         .formatted(request, version, reply.status(), reply.text()));

@@ -110,6 +110,9 @@ final class LoadOptions {
     @Option(names = "--kill", description = "Then kill every node with SIGKILL, restart them, and verify again.")
     boolean kill;
 
+    /** Whether edits get round a silent node, as the Java client's do. */
+    boolean hedged;
+
     LoadOptions(int durationSeconds) {
         this.durationSeconds = durationSeconds;
     }

@@ -4,6 +4,7 @@ import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -16,6 +17,7 @@ final class Placement {
     private final List<String> servingIds;
     private final HttpNodes control;
     private volatile int[][] copies = {};
+    private volatile int[][] inUse = {};
 
     Placement(Dataset dataset, ClusterConfig cluster, HttpNodes control) {
         this.dataset = dataset;
@@ -28,7 +30,19 @@ final class Placement {
     }
 
     int[] copiesOf(int table) {
-        return copies[table];
+        return inUse[table];
+    }
+
+    /** Leaves that node out of {@link #copiesOf} for now. */
+    void avoid(String node) {
+        int avoided = servingIds.indexOf(node);
+        inUse = Arrays.stream(copies)
+                .map(all -> Arrays.stream(all).filter(copy -> copy != avoided).toArray())
+                .toArray(int[][]::new);
+    }
+
+    void avoidNone() {
+        inUse = copies;
     }
 
     /** Waits until every table has so many copies, or one on each node. */
@@ -59,6 +73,7 @@ final class Placement {
             }
         }
         copies = found;
+        avoidNone();
         return -1;
     }
 }

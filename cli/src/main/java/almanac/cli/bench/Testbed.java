@@ -80,12 +80,16 @@ final class Testbed implements AutoCloseable {
         return String.join(", ", parts) + ", in " + config.folder();
     }
 
-    void killAndRestart() throws IOException, InterruptedException {
+    LocalCluster ownCluster() {
         if (own == null) {
             throw new IllegalStateException("the cluster is not this run's own");
         }
-        killAll(own);
-        own.up();
+        return own;
+    }
+
+    void killAndRestart() throws IOException, InterruptedException {
+        killAll(ownCluster());
+        ownCluster().up();
     }
 
     /** Prints the end of each log, since they are about to be removed. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.DoubleStream;
 import org.HdrHistogram.Histogram;
@@ -40,6 +41,7 @@ final class Timings {
     private final Recorder[] recorders = new Recorder[Series.values().length];
     private final Histogram[] totals = new Histogram[recorders.length];
     private final LongAdder keys = new LongAdder();
+    private final LongAccumulator longestEditNanos = new LongAccumulator(Math::max, 0);
     private final List<Window> windows = new ArrayList<>();
     private long windowStartNanos = System.nanoTime();
 
@@ -54,6 +56,14 @@ final class Timings {
 
     void record(Series series, long nanos) {
         recorders[series.ordinal()].recordValue(Math.clamp(nanos / 1000, 0, LONGEST_MICROS));
+        if (series == Series.ACKNOWLEDGED_REPLACED || series == Series.ACKNOWLEDGED_OTHERS) {
+            longestEditNanos.accumulate(nanos);
+        }
+    }
+
+    /** The longest wait among the edits that were acknowledged since the last call. */
+    double takeLongestEditSeconds() {
+        return longestEditNanos.getThenReset() / 1e9;
     }
 
     void answered(int keyCount) {
@@ -64,6 +74,7 @@ final class Timings {
     synchronized void reset() {
         endWindow();
         windows.clear();
+        longestEditNanos.reset();
         Arrays.stream(totals).forEach(Histogram::reset);
     }
 

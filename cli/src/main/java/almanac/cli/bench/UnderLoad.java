@@ -31,6 +31,10 @@ abstract class UnderLoad extends Benchmark {
         return 0;
     }
 
+    boolean hasLatencyGuards() {
+        return true;
+    }
+
     /** Makes whatever the work will send, before the traffic starts. */
     void prepare(Run run) throws IOException, InterruptedException {}
 
@@ -50,7 +54,7 @@ abstract class UnderLoad extends Benchmark {
     }
 
     @Override
-    final void measure(Run run, Testbed testbed, Report report) throws IOException, InterruptedException {
+    void measure(Run run, Testbed testbed, Report report) throws IOException, InterruptedException {
         setUp(run, report);
         if (load.startAtSeconds > 0) {
             Duration left = Duration.between(Instant.now(), Instant.ofEpochSecond(load.startAtSeconds));
@@ -138,6 +142,9 @@ abstract class UnderLoad extends Benchmark {
                 timings.seconds());
         report.line("CPU s", "%s", cpu);
         long errors = report.errors("while measuring", run.model.findings);
+        if (!hasLatencyGuards()) {
+            return;
+        }
         if (errors > 0) {
             missed.add(errors + " requests failed or were refused");
         }
