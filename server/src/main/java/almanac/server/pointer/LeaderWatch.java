@@ -1,22 +1,16 @@
 package almanac.server.pointer;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
-import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The two stalls of a leader that Ratis would wait out: its own disk, and a dead connection. One thread uses it. */
+/** Replaces a leader's dead connections, which Ratis would wait out. One thread uses it. */
 final class LeaderWatch {
-    private static final Logger LOG = LoggerFactory.getLogger(LeaderWatch.class);
     private static final int ELECTIONS_OF_PATIENCE = 5;
     /** Ratis takes up to 6 s to close a peer's connections. */
     private static final long RECONNECT_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -25,8 +19,6 @@ final class LeaderWatch {
     private final RaftServer.Division division;
     private final long patienceMillis;
     private final Map<RaftPeerId, Long> reconnectAtNanos = new HashMap<>();
-    private long flushedIndex;
-    private long keptUpNanos = System.nanoTime();
 
     LeaderWatch(RaftServer server, RaftServer.Division division, RaftSettings settings) {
         this.server = server;
@@ -34,35 +26,11 @@ final class LeaderWatch {
         this.patienceMillis = ELECTIONS_OF_PATIENCE * settings.electionMillis();
     }
 
-    /** Does nothing on a follower. {@code unready} are the members that run in this group and say they aren't ready. */
-    void check(List<String> unready) throws IOException {
-        stepDownIfDiskStalls();
-        reconnectToSilent(unready);
-    }
-
     /**
-     * Ratis commits nothing that the leader hasn't synced. Stepping down helps only when a majority without the leader
-     * has synced more, so a disk that all members share causes no election.
+     * Ratis never gives up a connection that is only silent, and after a cut TCP retries up to two minutes apart. Does
+     * nothing on a follower. {@code unready} are the members that run in this group and say they aren't ready.
      */
-    private void stepDownIfDiskStalls() throws IOException {
-        long flushed = division.getRaftLog().getFlushIndex();
-        long[] followers = division.getInfo().getFollowerMatchIndices();
-        boolean holdsUp = followers != null
-                && Arrays.stream(followers).filter(index -> index > flushed).count() > (followers.length + 1) / 2;
-        long now = System.nanoTime();
-        if (!holdsUp || flushed != flushedIndex) {
-            flushedIndex = flushed;
-            keptUpNanos = now;
-        } else if (now - keptUpNanos > TimeUnit.MILLISECONDS.toNanos(patienceMillis)) {
-            keptUpNanos = now;
-            server.transferLeadershipAsync(new TransferLeadershipRequest(
-                    ClientId.randomId(), server.getId(), division.getMemberId().getGroupId(), 0, null, patienceMillis));
-            LOG.warn("pointer member {} steps down: its disk has stalled for {} ms", server.getId(), patienceMillis);
-        }
-    }
-
-    /** Ratis never gives up a connection that is only silent, and after a cut TCP retries up to two minutes apart. */
-    private void reconnectToSilent(List<String> unready) {
+    void reconnectToSilent(List<String> unready) {
         if (unready.isEmpty() || !division.getInfo().isLeader()) {
             reconnectAtNanos.clear();
             return;

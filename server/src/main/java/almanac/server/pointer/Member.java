@@ -233,7 +233,7 @@ final class Member implements AutoCloseable {
                 run.reconnect(other.id());
             }
         }
-        run.watch().check(census.runningUnready());
+        run.watch().reconnectToSilent(census.runningUnready());
         checkCaughtUp(run);
         run.snapshotIfDue(!census.others().stream().allMatch(Report::ready));
     }

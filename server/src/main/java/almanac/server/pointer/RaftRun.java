@@ -37,6 +37,7 @@ final class RaftRun implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final LeaderWatch watch;
+    private final DiskWatch diskWatch;
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
@@ -85,6 +86,8 @@ final class RaftRun implements AutoCloseable {
             throw e;
         }
         this.watch = new LeaderWatch(server, division, settings);
+        this.diskWatch = new DiskWatch(server, division, settings);
+        diskWatch.start();
     }
 
     /** Commits an entry and returns its outcome. A repeat of a recent call gets the first one's outcome. */
@@ -172,6 +175,7 @@ final class RaftRun implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        diskWatch.close();
         server.close();
     }
 }

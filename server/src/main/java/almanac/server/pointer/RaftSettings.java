@@ -7,6 +7,7 @@ import almanac.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -28,6 +29,7 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
 
     RaftProperties properties(NodeConfig node, Path run) {
         RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new SyncedAppends.Transport());
         RaftServerConfigKeys.setStorageDir(properties, List.of(run.toFile()));
         GrpcConfigKeys.Server.setHost(properties, node.host());
         GrpcConfigKeys.Server.setPort(properties, requireNonNull(node.raftPort()));

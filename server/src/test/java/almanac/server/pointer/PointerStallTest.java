@@ -4,10 +4,15 @@ import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +61,36 @@ class PointerStallTest {
                 assertThat(group.read()).isEqualTo(Map.of("key", "kept"));
             } finally {
                 disks.forEach(disk -> disk.complete(true));
+            }
+        }
+    }
+
+    @Test
+    void leaderWhoseDiskStallsInASnapshotMakesWayToo() throws Exception {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_snapshot_bytes", "65536"))) {
+            int stalled = leader(group);
+            // Opening a pipe for writing blocks until it has a reader.
+            Path draft = group.files(stalled, "snapshot").getFirst().resolveSibling("snapshot.new");
+            assertThat(new ProcessBuilder("mkfifo", draft.toString()).start().waitFor())
+                    .isZero();
+            Object member = field(group.service(stalled), "member");
+            RaftServer.Division division = (RaftServer.Division) field(((Member) member).run(), "division");
+            group.put("large", "x".repeat(65536));
+            await(
+                    "the snapshot is stuck",
+                    () -> Arrays.stream(((Thread) field(member, "thread")).getStackTrace())
+                            .anyMatch(frame -> frame.getMethodName().equals("writeSnapshot")));
+            try {
+                // The log's writer needs this lock after each sync.
+                synchronized (field(field(division.getRaftLog(), "fileLogWorker"), "writeTasks")) {
+                    group.put("first", "kept");
+                    group.put("second", "kept");
+                    assertThat(group.read()).containsKeys("first", "second");
+                }
+            } finally {
+                Path pipe = Files.move(draft, folder.resolve("pipe"));
+                FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)
+                        .close();
             }
         }
     }
@@ -103,5 +139,11 @@ class PointerStallTest {
             return "leader".equals(group.service(leader[0]).status().get("role"));
         });
         return leader[0];
+    }
+
+    private static Object field(Object owner, String name) throws ReflectiveOperationException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(owner);
     }
 }
