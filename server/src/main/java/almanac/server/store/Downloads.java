@@ -13,6 +13,8 @@ import java.util.function.LongPredicate;
 /** Reads a whole sealed object from one node, on the calling thread. */
 final class Downloads {
     private static final long PAUSE_OF_A_SUSPECT_MILLIS = 100;
+    /** A node whose disk has stalled still answers probes. */
+    private static final long PAUSE_OF_A_STALL_MILLIS = 2000;
 
     interface Receiver {
         void receive(Seal.Source source) throws IOException;
@@ -23,11 +25,11 @@ final class Downloads {
     /**
      * Says {@code UNSURE} if the node gave no whole answer.
      *
-     * @param dispensable whether to give this node up as soon as it seems frozen
+     * @param dispensable whether to give this node up as soon as it seems frozen or stalled
      */
     static Wire.Found fetch(Line line, Replica replica, String name, boolean dispensable, Receiver receiver) {
-        LongPredicate patience = Patience.with(Lane.BULK, replica)
-                .or(millis -> millis > PAUSE_OF_A_SUSPECT_MILLIS && replica.isSuspect() && dispensable);
+        LongPredicate patience =
+                Patience.with(Lane.BULK, replica).or(millis -> dispensable && hasStopped(replica, millis));
         Line.Download download;
         try {
             download =
@@ -61,5 +63,13 @@ final class Downloads {
                 download.body().abort();
             }
         }
+    }
+
+    private static boolean hasStopped(Replica replica, long pauseMillis) {
+        if (pauseMillis > PAUSE_OF_A_STALL_MILLIS) {
+            replica.noteStalledStream();
+            return true;
+        }
+        return pauseMillis > PAUSE_OF_A_SUSPECT_MILLIS && replica.isSuspect();
     }
 }

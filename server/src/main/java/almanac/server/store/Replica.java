@@ -11,12 +11,14 @@ final class Replica {
     private static final long PROBE_MILLIS = 250;
     private static final long SUSPECT_AFTER_MILLIS = 400;
     private static final long PROBE_TIMEOUT_MILLIS = 3000;
+    private static final long STALL_MEMORY_NANOS = 10_000_000_000L;
 
     private final NodeConfig node;
     private final AtomicLong[] trailingBytes = {new AtomicLong(), new AtomicLong()};
     private boolean probing;
     private volatile boolean answering = true;
     private volatile long askedAtNanos;
+    private volatile long stalledUntilNanos = System.nanoTime();
     private volatile boolean refusing;
     private volatile boolean roomForUploads = true;
 
@@ -66,6 +68,18 @@ final class Replica {
 
     boolean isResponsive() {
         return !isSuspect();
+    }
+
+    void noteStalledStream() {
+        stalledUntilNanos = System.nanoTime() + STALL_MEMORY_NANOS;
+    }
+
+    boolean hasStalledLately() {
+        return System.nanoTime() - stalledUntilNanos < 0;
+    }
+
+    boolean streamsWell() {
+        return isResponsive() && !hasStalledLately();
     }
 
     boolean hasRoomForUploads() {

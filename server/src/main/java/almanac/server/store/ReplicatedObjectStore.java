@@ -118,12 +118,24 @@ public final class ReplicatedObjectStore implements ClosableObjectStore {
         bulkLoops.close().await();
     }
 
+    /** A node that was left for being slow may have the only copy, so each then gets its full time. */
     private void streamFromAny(String name, long length, Sink sink) {
-        Search search = new Search(placement, name);
-        for (Replica next = search.next(Replica::isResponsive);
-                next != null;
-                next = search.next(Replica::isResponsive)) {
-            boolean dispensable = search.hasUnasked(Replica::isResponsive) || search.isProvenMissing();
+        Search hasty = new Search(placement, name);
+        if (streamFromAny(hasty, true, name, length, sink)) {
+            return;
+        }
+        if (hasty.isProvenMissing() || placement.nodes().stream().noneMatch(Replica::hasStalledLately)) {
+            throw hasty.verdict();
+        }
+        Search patient = new Search(placement, name);
+        if (!streamFromAny(patient, false, name, length, sink)) {
+            throw patient.verdict();
+        }
+    }
+
+    private boolean streamFromAny(Search search, boolean hasty, String name, long length, Sink sink) {
+        for (Replica next = search.next(Replica::streamsWell); next != null; next = search.next(Replica::streamsWell)) {
+            boolean dispensable = hasty && (search.hasUnasked(Replica::streamsWell) || search.isProvenMissing());
             Wire.Found found = Downloads.fetch(nextTransferLine(), next, name, dispensable, source -> {
                 SealedReader reader = new SealedReader(name, source);
                 if (reader.seal().length() != length) {
@@ -132,11 +144,11 @@ public final class ReplicatedObjectStore implements ClosableObjectStore {
                 reader.readContent(sink::accept);
             });
             if (found == Wire.Found.YES) {
-                return;
+                return true;
             }
             search.record(next, found);
         }
-        throw search.verdict();
+        return false;
     }
 
     private Line nextTransferLine() {
