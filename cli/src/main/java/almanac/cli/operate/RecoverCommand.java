@@ -16,9 +16,12 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -27,8 +30,8 @@ import picocli.CommandLine.Parameters;
             "Make a new cluster from a backup.",
             "Given an empty --dir, it makes and starts a cluster on this machine. For separate machines, give it the"
                     + " folder of `cluster init`, with only the store nodes running.",
-            "Every table goes on at a version above all that the lost cluster can have given out. That rests on this"
-                    + " machine's clock, so check it first."
+            "Every table goes on at a version above all that the lost cluster can have given out. If the folder has no"
+                    + " note of an earlier recovery, passing that one rests on this machine's clock, or on --above-version."
         },
         footer = {
             "  almanac recover /mnt/backups --dir recovered",
@@ -39,6 +42,14 @@ public final class RecoverCommand implements Callable<Integer> {
             paramLabel = "BACKUP",
             description = "A folder of backups, meaning its newest, or one .backup file in it.")
     Path backup = Path.of("");
+
+    @Option(
+            names = "--above-version",
+            paramLabel = "VERSION",
+            description =
+                    "Go on far above this version too, whatever the clock says: that of the last recovery, or any later one.")
+    @Nullable
+    Long aboveVersion;
 
     @Mixin
     ClusterFolder folder = new ClusterFolder();
@@ -52,12 +63,15 @@ public final class RecoverCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Recovery recovery = Recovery.of(backup);
+        long version =
+                recovery.chooseVersion(aboveVersion == null ? OptionalLong.empty() : OptionalLong.of(aboveVersion));
         Path dir = folder.namedOrStandard();
         LocalCluster cluster = LocalCluster.exists(dir)
                 ? LocalCluster.open(dir)
                 : LocalCluster.createUnformatted(dir, layout(recovery));
         Recovery.requireNew(cluster.config());
-        Recovery.Result result = cluster.isOnThisMachine() ? loadAndStart(recovery, cluster) : load(recovery, cluster);
+        Recovery.Result result =
+                cluster.isOnThisMachine() ? loadAndStart(recovery, version, cluster) : load(recovery, version, cluster);
         String time = Instant.ofEpochMilli(result.backupMillis()).toString();
         String url = cluster.config().nodes().getFirst().url().toString();
         String next = cluster.isOnThisMachine()
@@ -85,14 +99,14 @@ public final class RecoverCommand implements Callable<Integer> {
         return options.layout().withSettings(settings);
     }
 
-    private Recovery.Result loadAndStart(Recovery recovery, LocalCluster cluster)
+    private Recovery.Result loadAndStart(Recovery recovery, long version, LocalCluster cluster)
             throws IOException, InterruptedException {
         Recovery.Result result;
         try {
             for (NodeConfig node : cluster.config().with(Role.STORE)) {
                 cluster.launch(node.id());
             }
-            result = load(recovery, cluster);
+            result = load(recovery, version, cluster);
         } finally {
             // Also after a success, since they must read the recovered admin token.
             cluster.down();
@@ -102,10 +116,10 @@ public final class RecoverCommand implements Callable<Integer> {
         return result;
     }
 
-    private static Recovery.Result load(Recovery recovery, LocalCluster cluster) throws IOException {
+    private static Recovery.Result load(Recovery recovery, long version, LocalCluster cluster) throws IOException {
         Tally tally = new Tally();
         try (Progress _ = BackupCommand.showing("Recovering", tally)) {
-            return recovery.into(cluster.config(), tally);
+            return recovery.into(cluster.config(), version, tally);
         }
     }
 }

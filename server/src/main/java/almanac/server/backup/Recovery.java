@@ -31,6 +31,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -100,8 +101,25 @@ public final class Recovery {
         }
     }
 
+    /** The version to recover at. It passes the folder's other backups too, since a later one may follow a recovery. */
+    public long chooseVersion(OptionalLong declared) throws IOException {
+        VersionJump.Known known = knownFrom(header).with(new VersionJump.Known(0, folder.lastRecovery()));
+        for (Path other : folder.backups()) {
+            try (BackupFile.Reader reader = new BackupFile.Reader(other)) {
+                known = known.with(knownFrom(reader.header()));
+            } catch (BackupException | IOException _) {
+                // Damage to one backup is the usual reason to recover another.
+            }
+        }
+        return VersionJump.choose(System.currentTimeMillis(), known, declared);
+    }
+
+    private static VersionJump.Known knownFrom(BackupFile.Header header) {
+        return new VersionJump.Known(header.wallMillis(), Math.max(header.highestVersion(), header.revision()));
+    }
+
     /** The cluster's store must be running and empty, and no other node of it running. */
-    public Result into(ClusterConfig cluster, Tally tally) throws IOException {
+    public Result into(ClusterConfig cluster, long version, Tally tally) throws IOException {
         requireNew(cluster);
         try (ClosableObjectStore store = ObjectStores.open(cluster, PeerNetwork.forOperator(cluster))) {
             if (!isUnfinished(cluster)) {
@@ -110,8 +128,6 @@ public final class Recovery {
                 }
                 Files.createFile(cluster.folder().resolve(UNFINISHED));
             }
-            long known = Math.max(Math.max(header.highestVersion(), header.revision()), folder.lastRecovery());
-            long version = VersionJump.choose(System.currentTimeMillis(), header.wallMillis(), known);
             folder.noteRecovery(version);
             PointerStore.Changes map = load(cluster, store, version, tally);
             cluster.replaceAdminToken(header.adminToken());

@@ -1,26 +1,42 @@
 package almanac.server.backup;
 
+import java.time.Instant;
+import java.util.OptionalLong;
+
 /**
- * Chooses the version at which a recovered cluster goes on. Nothing tells how far the lost cluster got, so it is the
- * time in microseconds: no table commits a million times a second, so no cluster catches up with the clock.
+ * Chooses the version at which a recovered cluster goes on. Nothing tells how far a lost cluster got, so it is far above
+ * all that the backups' folder shows, whatever the clock says. For recoveries that left no trace there, it is also at
+ * least the time in microseconds: no table commits a million times a second, so no cluster catches up with the clock.
  */
 final class VersionJump {
-    /** More commits than a table makes in three years at 10,000 a second. */
-    static final long BLIND_JUMP = 1L << 40;
-
+    /** Each commit of a table waits for two rounds of syncs. This is four years of a thousand a second. */
+    static final long LEAST_JUMP = 1L << 37;
     /** Leaves room below 2^53, up to which JSON numbers are exact. The clock gets here in the year 2246. */
     static final long LIMIT = (1L << 53) - (1L << 48);
 
+    private static final long CLOCK_SKEW_MILLIS = 60_000;
+
+    /** The time of the latest backup, and the highest version or revision that is known to have been used. */
+    record Known(long wallMillis, long version) {
+        Known with(Known other) {
+            return new Known(Math.max(wallMillis, other.wallMillis), Math.max(version, other.version));
+        }
+    }
+
     private VersionJump() {}
 
-    /** @param known the highest version or revision that is known to have been used */
-    static long choose(long nowMillis, long backupMillis, long known) {
-        long now = nowMillis * 1000;
-        long reached = Math.max(backupMillis * 1000, known);
-        // A clock that reads earlier than what is known to have happened says nothing of the time since.
-        long version = now > reached ? now : reached + BLIND_JUMP;
+    /** @param declared the highest version that the operator knows of, which stands in for a clock that is behind */
+    static long choose(long nowMillis, Known known, OptionalLong declared) {
+        if (nowMillis < known.wallMillis() - CLOCK_SKEW_MILLIS && declared.isEmpty()) {
+            throw new BackupException(("this machine's clock reads %s, but a backup was made at %s, so versions could"
+                            + " repeat. Set the clock, or give --above-version the version of the last recovery (0 if none)")
+                    .formatted(Instant.ofEpochMilli(nowMillis), Instant.ofEpochMilli(known.wallMillis())));
+        }
+        long used = Math.min(Math.max(known.version(), declared.orElse(0)), LIMIT);
+        long version = Math.max(Math.max(nowMillis, known.wallMillis()) * 1000, used + LEAST_JUMP);
         if (version > LIMIT) {
-            throw new BackupException("the next version would be " + version + ", too near 2^53. Check the clock");
+            throw new BackupException(
+                    "the next version would be " + version + ", too near 2^53. Check the clock, and --above-version");
         }
         return version;
     }
