@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who is in the cluster and who seems to be alive. This steers work and nothing else: nodes may disagree without harm.
@@ -30,13 +31,17 @@ import java.util.stream.Stream;
  */
 public final class Members {
     private static final long PING_TIMEOUT_MILLIS = 700;
+    /** A new process has neither compiled code nor caches, so it asks for its tables bit by bit, over this long. */
+    private static final long WARM_UP_MILLIS = 10_000;
+
+    private static final int ALL = 100;
     private static final KeyHash RANKING = new KeyHash(0);
 
-    /** Answered with whether the node is fit for work. */
-    public record Ping() implements Call<Boolean> {
+    /** Answered with the percentage of its usual work that the node is fit for. */
+    public record Ping() implements Call<Integer> {
         @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
+        public Class<Integer> replyType() {
+            return Integer.class;
         }
     }
 
@@ -49,6 +54,8 @@ public final class Members {
     private volatile Map<Role, List<String>> byRole;
     private volatile Predicate<String> isDraining = _ -> false;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> percentages = new ConcurrentHashMap<>();
+    private @Nullable Long fitSinceMillis;
 
     public Members(List<Member> members, Scheduler scheduler, Calls calls) {
         this.scheduler = scheduler;
@@ -59,7 +66,7 @@ public final class Members {
     /** Starts watching the others. Draining nodes get work only when no other is alive. */
     public void start(BooleanSupplier isFit, Predicate<String> isDraining) {
         this.isDraining = isDraining;
-        calls.answer(Ping.class, _ -> isFit.getAsBoolean());
+        calls.answer(Ping.class, _ -> isFit.getAsBoolean() ? ownPercentage() : 0);
         watch();
     }
 
@@ -87,6 +94,10 @@ public final class Members {
         long workHash = RANKING.of(work.getBytes(UTF_8));
         List<String> nodes = new ArrayList<>(with(role));
         nodes.sort(Comparator.comparingLong(node -> mix(workHash + node.hashCode() * 0x9E3779B97F4A7C15L)));
+        if (role == Role.COMMIT && nodes.stream().anyMatch(node -> percentage(node) == ALL)) {
+            int place = Math.floorMod(workHash, ALL);
+            nodes.sort(Comparator.comparing(node -> isLive(node) && percentage(node) <= place));
+        }
         nodes.sort(Comparator.comparing(isDraining::test));
         return liveFirst(nodes);
     }
@@ -156,12 +167,25 @@ public final class Members {
     }
 
     private void ping(String node) {
-        CompletableFuture<Boolean> fit = calls.send(node, new Ping(), PING_TIMEOUT_MILLIS);
-        if (scheduler.await(fit.exceptionally(_ -> false))) {
+        int percentage = scheduler.await(
+                calls.send(node, new Ping(), PING_TIMEOUT_MILLIS).exceptionally(_ -> 0));
+        percentages.put(node, percentage);
+        if (percentage > 0) {
             down.remove(node);
         } else {
             markDown(node);
         }
+    }
+
+    private int percentage(String node) {
+        return percentages.getOrDefault(node, ALL);
+    }
+
+    private int ownPercentage() {
+        if (fitSinceMillis == null) {
+            fitSinceMillis = scheduler.monotonicMillis();
+        }
+        return Math.clamp((scheduler.monotonicMillis() - fitSinceMillis) * ALL / WARM_UP_MILLIS, 1, ALL);
     }
 
     private static long mix(long value) {
