@@ -141,9 +141,7 @@ public final class Almanac {
 
     private Token createTokenAt(String scope, Token.Access access) {
         Map<String, String> body = Map.of("access", access.name().toLowerCase(Locale.ROOT));
-        // Sent to one node at a time, since each attempt may make a token of its own.
-        return new Token(
-                transport.json(Call.write("POST", scope + "/tokens").json(body).lengthy()));
+        return new Token(transport.json(Call.write("POST", scope + "/tokens").json(body)));
     }
 
     public JsonNode revokeToken(String tenant, String id) {

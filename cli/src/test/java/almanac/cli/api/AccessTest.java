@@ -51,6 +51,21 @@ class AccessTest extends ApiContract {
     }
 
     @Test
+    void retryOfIssuingGetsTheSameTokenAndCannotReviveIt() {
+        String read = "{'access':'read'}";
+        Http keyed = admin.with("Idempotency-Key", tenantName);
+        JsonNode issued = keyed.post(tenant + "/tokens", read).ok();
+        Http elsewhere = via("store-1").as(admin.token()).with("Idempotency-Key", tenantName);
+        assertThat(elsewhere.post(tenant + "/tokens", read).ok()).isEqualTo(issued);
+        keyed.post(tenant + "/tokens", "{'access':'write'}").fails(422, "idempotency_key_reused");
+        assertThat(keyed.post("/v1/tokens", read).ok().required("id")).isNotEqualTo(issued.required("id"));
+
+        admin.delete(tenant + "/tokens/" + issued.required("id").asString()).ok();
+        assertThat(keyed.post(tenant + "/tokens", read).ok()).isEqualTo(issued);
+        http.as(issued.required("token").asString()).get("/v1/whoami").fails(401, "unauthorized");
+    }
+
+    @Test
     void tokenForAllTenantsOnlyReads() {
         replace("", PRICES).ok();
         admin.post("/v1/tokens", "{'access':'write'}").fails(400, "invalid_request");

@@ -1,16 +1,16 @@
 package almanac.engine.access;
 
 import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.Problem;
 import almanac.engine.Sha256;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Family;
-import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Request;
 import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +19,19 @@ import org.jspecify.annotations.Nullable;
 public final class Tenants {
     private static final String PREFIX = "alm_";
     private static final int ID_CHARS = 16;
+    private static final int SECRET_CHARS = 48;
     private static final Grant ADMIN = new Grant("admin", null, Grant.Access.ADMIN);
 
     record Tenant(long createdMillis) {
         static final Family<Tenant> FAMILY = Family.of("tenant/", Tenant.class);
     }
 
-    /** A revoked token keeps its record, so that a swap of its making that lands late can't bring it back. */
-    record Token(Grant grant, byte[] hash, boolean revoked) {
+    /** A revoked token keeps its record, so that neither a retry nor a swap that lands late can bring it back. */
+    record Token(
+            Grant grant,
+            byte[] hash,
+            boolean revoked,
+            @Nullable String salt) {
         static final Family<Token> FAMILY = Family.of("token/", Token.class);
     }
 
@@ -102,16 +107,29 @@ public final class Tenants {
         }
     }
 
-    /** {@code secret} is fresh random text from a secure source. A token without a tenant covers them all. */
-    public Issued issue(@Nullable String tenant, Grant.Access access, String secret) {
+    /**
+     * The idempotency key decides the id, and the secret is a hash of the admin token, the key and a stored salt. So a
+     * retry gets the same token from any node, though none stores it. A token without a tenant covers them all.
+     *
+     * @param salt fresh random text from a secure source
+     */
+    public Issued issue(@Nullable String tenant, Grant.Access access, String idempotencyKey, String salt) {
         if (tenant != null) {
             require(tenant);
         }
-        String id = Ids.text(Ids.next(node.scheduler()));
-        String token = PREFIX + id + "_" + secret;
-        Token record = new Token(new Grant(id, tenant, access), Sha256.of(token), false);
-        // A conflict on a new random id can only be this same swap, landed at an earlier try.
-        node.catalog().swap(new Transaction().replace(node.catalog().read(Token.FAMILY, id), record));
+        String id = hashOf("token id/" + Objects.requireNonNullElse(tenant, "") + "/" + idempotencyKey, ID_CHARS);
+        Grant grant = new Grant(id, tenant, access);
+        node.catalog().update(transaction -> {
+            Versioned<Token> record = node.catalog().read(Token.FAMILY, id);
+            if (record.value() == null) {
+                transaction.replace(record, new Token(grant, Sha256.of(derive(id, idempotencyKey, salt)), false, salt));
+            }
+        });
+        Token stored = node.catalog().read(Token.FAMILY, id).get();
+        String token = derive(id, idempotencyKey, String.valueOf(stored.salt()));
+        if (!stored.grant().equals(grant) || !MessageDigest.isEqual(Sha256.of(token), stored.hash())) {
+            throw Request.keyReused();
+        }
         return new Issued(id, token);
     }
 
@@ -123,9 +141,18 @@ public final class Tenants {
                 throw ErrorCode.NOT_FOUND.because("There is no token with that id here.");
             }
             if (!token.revoked()) {
-                transaction.replace(record, new Token(token.grant(), token.hash(), true));
+                transaction.replace(record, new Token(token.grant(), token.hash(), true, token.salt()));
             }
         });
+    }
+
+    private String derive(String id, String idempotencyKey, String salt) {
+        String material = HexFormat.of().formatHex(adminHash) + "/" + salt + "/" + idempotencyKey;
+        return PREFIX + id + "_" + hashOf(material, SECRET_CHARS);
+    }
+
+    private static String hashOf(String text, int chars) {
+        return HexFormat.of().formatHex(Sha256.of(text), 0, chars / 2);
     }
 
     private static String idOf(String token) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tenants and tokens. */
 final class AccessRoutes {
-    private static final int SECRET_BYTES = 24;
+    private static final int SALT_BYTES = 24;
 
     private final SecureRandom random = new SecureRandom();
     private final Engine engine;
@@ -70,10 +70,11 @@ final class AccessRoutes {
         return exchange.withFields(List.of("access"), body -> {
             Access access =
                     Access.valueOf(body.requiredOneOf("access", accesses).toUpperCase(Locale.ROOT));
-            byte[] bytes = new byte[SECRET_BYTES];
+            byte[] bytes = new byte[SALT_BYTES];
             random.nextBytes(bytes);
-            String secret = HexFormat.of().formatHex(bytes);
-            return exchange.run(() -> engine.tenants().issue(tenant, access, secret), Reply::json);
+            String key = exchange.caller().idempotencyKey();
+            String salt = HexFormat.of().formatHex(bytes);
+            return exchange.run(() -> engine.tenants().issue(tenant, access, key, salt), Reply::json);
         });
     }
 
