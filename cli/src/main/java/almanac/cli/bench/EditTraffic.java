@@ -47,8 +47,7 @@ final class EditTraffic {
         this.random = random;
         this.inFlight = inFlight;
         committers = load.hedged
-                ? new HedgingNodes(loop, run.cluster.with(Role.COMMIT), run.cluster.adminToken(), run.model.findings)
-                        ::send
+                ? new HedgingNodes(loop, run.cluster.with(Role.COMMIT), run.credentials, run.model.findings)::send
                 : run.nodes(loop, Role.COMMIT, "edit")::send;
         replacedProbes = run.reader(loop, load.protocol(), load.connections);
         otherProbes = run.reader(loop, load.protocol(), load.connections);

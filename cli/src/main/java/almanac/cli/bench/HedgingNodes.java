@@ -27,10 +27,10 @@ final class HedgingNodes {
     private final Set<HttpNode> suspects = new HashSet<>();
     private int turn;
 
-    HedgingNodes(EventLoop loop, List<NodeConfig> nodes, String token, Findings findings) {
+    HedgingNodes(EventLoop loop, List<NodeConfig> nodes, Credentials credentials, Findings findings) {
         this.loop = loop;
         this.nodes = nodes.stream()
-                .map(node -> new HttpNode(loop, node.url(), token, CONNECTIONS_PER_NODE))
+                .map(node -> new HttpNode(loop, node.url(), credentials, CONNECTIONS_PER_NODE))
                 .toList();
         this.findings = findings;
     }

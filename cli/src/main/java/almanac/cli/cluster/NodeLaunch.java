@@ -22,8 +22,8 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
             "-XX:+ExitOnOutOfMemoryError",
             // The counters' mapped file can stall a safepoint for as long as a busy disk takes to write it back.
             "-XX:+PerfDisableSharedMem",
-// The C library keeps what the collector and the compilers have freed, which creeps up by hundreds of MB.
-"-XX:TrimNativeHeapInterval=30000",
+            // The C library keeps what the collector and the compilers have freed, which creeps up by hundreds of MB.
+            "-XX:TrimNativeHeapInterval=30000",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
 
