@@ -59,7 +59,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         options.add("-XX:ErrorFile=" + cluster.folderOf(node).toAbsolutePath().resolve("crash-%p.log"));
         // The JVM refuses two collectors, so the operator's choice has to displace ours.
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(tuning(node, heapMegabytes, cores <= 4 && neighbours > cores));
+            options.addAll(tuning(node, cores <= 4 && neighbours > cores));
         }
         options.addAll(added);
         return options;
@@ -72,27 +72,21 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                 : Math.clamp(memoryMegabytes / Math.max(4, 2 * neighbours), 256, 8 << 10);
     }
 
-    private List<String> tuning(NodeConfig node, long heapMegabytes, boolean crowded) {
+    private List<String> tuning(NodeConfig node, boolean crowded) {
         if (crowded) {
             // With more nodes than cores, a concurrent collector's threads would only take turns with the work, and
             // so many optimizing compilers would more than double the time to start.
             return List.of("-XX:+UseSerialGC", "-Xms48m", "-XX:TieredStopAtLevel=1");
         }
-        if (onlyBuilds(node)) {
-            // Large regions and a small young generation: most of a builder's heap is spills, which live until sorted.
-            return List.of(
-                    "-XX:+UseG1GC",
-                    "-XX:G1HeapRegionSize=" + Math.clamp(Long.highestOneBit(heapMegabytes / 200), 4, 128) + "m",
-                    "-XX:MaxNewSize=" + Math.min(heapMegabytes / 4, 2048) + "m",
-                    // By default it lets dead spills fill 45% of the heap before it looks at them.
-                    "-XX:-G1UseAdaptiveIHOP",
-                    "-XX:InitiatingHeapOccupancyPercent=10",
-                    // A collection on every core would hold up the lookups of nodes on the same machine.
-                    "-XX:ParallelGCThreads=" + Math.min(cores, 6),
-                    "-XX:G1PeriodicGCInterval=60000");
-        }
-        // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache.
-        return List.of("-XX:+UseZGC", "-Xms128m", "-XX:ZCollectionIntervalMinor=3", "-XX:ZCollectionIntervalMajor=60");
+        // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache. An upload
+        // makes
+        // gigabytes of garbage a second, and goes faster in memory that has been touched before.
+        String minorSeconds = onlyBuilds(node) ? "0.25" : "3";
+        return List.of(
+                "-XX:+UseZGC",
+                "-Xms128m",
+                "-XX:ZCollectionIntervalMinor=" + minorSeconds,
+                "-XX:ZCollectionIntervalMajor=60");
     }
 
     private List<String> addedOptions(NodeConfig node) {
@@ -105,7 +99,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                 .toList();
     }
 
-    /** Edits and lookups wait on every other role, so a node that has one of them is tuned for latency. */
+    /** Edits and lookups wait on every other role, so a node that has one of them keeps its priority. */
     private static boolean onlyBuilds(NodeConfig node) {
         return node.roles().equals(List.of(Role.BUILD));
     }

@@ -14,9 +14,9 @@ class NodeLaunchTest {
             new ClusterConfig(Path.of("/cluster"), Layout.standard(7400).nodes(), Map.of());
 
     @Test
-    void buildersAreTunedForThroughputAndTheRestForLatency() {
+    void onlyBuildersYieldTheProcessor() {
         NodeLaunch large = new NodeLaunch(32, 256 << 10, Map.of());
-        assertThat(command(large, "build-1")).contains("nice", "-XX:+UseG1GC", "-Xmx32768m");
+        assertThat(command(large, "build-1")).contains("nice", "-XX:+UseZGC", "-Xmx32768m");
         assertThat(command(large, "serve-1")).contains("-XX:+UseZGC").doesNotContain("nice");
     }
 
@@ -40,7 +40,7 @@ class NodeLaunchTest {
                 Map.of("ALMANAC_JAVA_OPTIONS", " -Xmx1g", "ALMANAC_BUILD_JAVA_OPTIONS", "-Xmx2g -XX:+UseG1GC"));
         assertThat(command(launch, "build-1"))
                 .containsSubsequence("-Xmx16384m", "-Xmx1g", "-Xmx2g")
-                .doesNotContain("-XX:G1PeriodicGCInterval=60000");
+                .doesNotContain("-XX:+UseZGC");
         assertThat(command(launch, "serve-1")).contains("-Xmx1g").doesNotContain("-Xmx2g");
     }
 

@@ -1,7 +1,7 @@
 package almanac.server.sort;
 
 /**
- * How a sorter divides its memory. Each thread's parsing buffers take about five chunks; the rest is named here.
+ * How a sorter divides its memory. Each thread's parsing buffers take about six chunks; the rest is named here.
  *
  * @param chunkBytes the text that is parsed as one task
  * @param textBytes text that has arrived and is not parsed yet
@@ -18,7 +18,7 @@ record Budget(int chunkBytes, long textBytes, long fileBytes, long runBytes, lon
 
     static Budget of(long memoryBytes, int threads) {
         int chunk = Math.clamp(memoryBytes / 32 / threads, 64 << 10, 4 << 20);
-        long buffers = 5L * chunk * threads;
+        long buffers = 6L * chunk * threads;
         long text = Math.min(memoryBytes / 8, 4L * chunk * threads);
         long files = Math.min(memoryBytes / 3, (96L << 20) * threads);
         long reserve = Math.min(memoryBytes / 16, 256 << 20);

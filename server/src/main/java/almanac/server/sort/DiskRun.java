@@ -8,14 +8,17 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import almanac.engine.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Consecutive runs merged slot by slot into a scratch file: the index, then the records. It dies with the process. */
-final class DiskRun implements Run, AutoCloseable {
+final class DiskRun implements Run {
     private final ScratchFile file;
+    private final AtomicInteger users = new AtomicInteger(1);
 
     private DiskRun(ScratchFile file) {
         this.file = file;
@@ -33,7 +36,7 @@ final class DiskRun implements Run, AutoCloseable {
             ByteBuffer indexBytes = ByteBuffer.allocate(INDEX_BYTES);
             indexBytes.asLongBuffer().put(index);
             ScratchFile.Writer out = file.writer();
-            out.append(indexBytes.array(), 0, INDEX_BYTES);
+            out.append(MemorySegment.ofArray(indexBytes.array()), 0, INDEX_BYTES);
             for (int slot = 0; slot < SLOTS; slot++) {
                 for (MemoryRun run : runs) {
                     int from = Run.bytes(run.index()[slot]);
@@ -63,9 +66,16 @@ final class DiskRun implements Run, AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void retain() {
+        users.incrementAndGet();
+    }
+
+    @Override
+    public void release() {
         try {
-            file.close();
+            if (users.decrementAndGet() == 0) {
+                file.close();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,11 +1,60 @@
 package almanac.server.sort;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
-/** The records of one chunk. */
-record MemoryRun(byte[] records, long[] index) implements Run {
+/**
+ * The records of one chunk. A large run lies outside the heap, and is freed by its last user. On the heap the collector
+ * would copy it, and the heap would grow, which leaves the first touch of every new page to the thread that receives the
+ * file.
+ */
+final class MemoryRun implements Run {
+    /** Freeing native memory interrupts every thread, which a small upload isn't worth. */
+    private static final int MAX_HEAP_BYTES = Budget.SMALL_UPLOAD_BYTES;
+
+    private final @Nullable Arena arena;
+    private final MemorySegment records;
+    private final long[] index;
+    private final AtomicInteger users = new AtomicInteger(1);
+
+    /** Copies the records. The caller is the first user. */
+    @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
+    MemoryRun(byte[] grouped, long[] index) {
+        int length = Run.bytes(index[SLOTS]);
+        this.index = index;
+        arena = length > MAX_HEAP_BYTES ? Arena.ofShared() : null;
+        records = arena == null
+                ? MemorySegment.ofArray(Arrays.copyOf(grouped, length))
+                : arena.allocateFrom(
+                        ValueLayout.JAVA_BYTE, MemorySegment.ofArray(grouped), ValueLayout.JAVA_BYTE, 0, length);
+    }
+
+    MemorySegment records() {
+        return records;
+    }
+
+    long[] index() {
+        return index;
+    }
+
     long heldBytes() {
-        return (long) records.length + INDEX_BYTES;
+        return records.byteSize() + INDEX_BYTES;
+    }
+
+    @Override
+    public void retain() {
+        users.incrementAndGet();
+    }
+
+    @Override
+    public void release() {
+        if (users.decrementAndGet() == 0 && arena != null) {
+            arena.close();
+        }
     }
 
     @Override
@@ -15,6 +64,6 @@ record MemoryRun(byte[] records, long[] index) implements Run {
 
     @Override
     public void read(int offset, byte[] target, int position, int length) {
-        System.arraycopy(records, offset, target, position, length);
+        MemorySegment.copy(records, ValueLayout.JAVA_BYTE, offset, target, position, length);
     }
 }

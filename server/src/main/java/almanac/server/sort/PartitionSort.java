@@ -6,6 +6,7 @@ import almanac.engine.Limits;
 import almanac.engine.port.RowSorter;
 import almanac.format.FileLayout;
 import almanac.format.KeyedFileWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -64,8 +65,18 @@ final class PartitionSort implements RowSorter.Sort {
             return CompletableFuture.failedFuture(tooLarge());
         }
         return recordBytes <= Budget.SMALL_UPLOAD_BYTES
-                ? CompletableFuture.supplyAsync(() -> new Partition(partition).file(), lanes.quick)
-                : turns.submit(workingBytes(), () -> new Partition(partition).file());
+                ? CompletableFuture.supplyAsync(() -> make(partition), lanes.quick)
+                : turns.submit(workingBytes(), () -> make(partition));
+    }
+
+    private byte[] make(int partition) {
+        List<Run> runs = new ArrayList<>();
+        try {
+            spills.forEach(spill -> runs.addAll(spill.shelf().retainRuns()));
+            return new Partition(partition, runs).file();
+        } finally {
+            runs.forEach(Run::release);
+        }
     }
 
     /** The file, and an allowance for sorting it. */
@@ -104,14 +115,15 @@ final class PartitionSort implements RowSorter.Sort {
     }
 
     private final class Partition {
-        private final List<Run> runs =
-                spills.stream().flatMap(spill -> spill.shelf().runs().stream()).toList();
+        private final List<Run> runs;
         private final int slots = Run.SLOTS >> partitionBits;
-        private final long[][] marks = new long[runs.size()][];
+        private final long[][] marks;
         private final int groupBits;
         private final int groups;
 
-        Partition(int partition) {
+        Partition(int partition, List<Run> runs) {
+            this.runs = runs;
+            marks = new long[runs.size()][];
             long diskRuns = runs.stream().filter(DiskRun.class::isInstance).count();
             groupBits = Math.max(
                     partitionBits, bitsToDivide(recordBytes, Math.max(GROUP_BYTES, diskRuns * DISK_READ_BYTES)));

@@ -26,4 +26,10 @@ sealed interface Run permits MemoryRun, DiskRun {
     long[] marks(int first, int last);
 
     void read(int offset, byte[] target, int position, int length);
+
+    /** Adds a user. The caller must know of another, which can't let go meanwhile. */
+    void retain();
+
+    /** The last user frees the run, which takes a while. */
+    void release();
 }

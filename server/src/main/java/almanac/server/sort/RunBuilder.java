@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Turns chunks of CSV into runs. Each thread has its own, and uses its buffers again. */
 final class RunBuilder {
-    /** A run, and the lines that its chunk took. */
+    /** A run, and the lines that its chunk took. The caller releases the run. */
     record Parsed(MemoryRun run, int lines) {}
 
     private byte[] text = new byte[0];
@@ -16,6 +16,8 @@ final class RunBuilder {
     private byte[] records = new byte[0];
     /** For each of them, its length above its slot. */
     private long[] placements = new long[1 << 10];
+    /** The records in order of slot. */
+    private byte[] grouped = new byte[0];
 
     Parsed build(List<Slice> chunk, RowReader.Columns columns, KeyHash hash) {
         int length = join(chunk);
@@ -62,7 +64,9 @@ final class RunBuilder {
     }
 
     private byte[] scatter(int rows, long[] index) {
-        byte[] grouped = new byte[Run.bytes(index[Run.SLOTS])];
+        if (grouped.length < records.length) {
+            grouped = new byte[records.length];
+        }
         int[] next = new int[Run.SLOTS];
         Arrays.setAll(next, slot -> Run.bytes(index[slot]));
         int position = 0;

@@ -65,6 +65,7 @@ final class RunPipeline {
             if (failure != null) {
                 result.completeExceptionally(AlmanacException.unwrap(failure));
             }
+            parsed.thenAccept(done -> done.run().release());
             parsed.whenComplete((_, _) -> memory.countText(0, -bytes));
         });
     }

@@ -2,6 +2,7 @@ package almanac.server.sort;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
@@ -65,11 +66,13 @@ final class ScratchFile implements AutoCloseable {
 
     final class Writer {
         private final ByteBuffer pages = TRANSFER.get().clear();
+        private final MemorySegment target = MemorySegment.ofBuffer(pages);
 
-        void append(byte[] source, int offset, int length) throws IOException {
+        void append(MemorySegment source, int offset, int length) throws IOException {
             for (int done = 0; done < length; ) {
                 int part = Math.min(room(), length - done);
-                pages.put(source, offset + done, part);
+                MemorySegment.copy(source, offset + done, target, pages.position(), part);
+                pages.position(pages.position() + part);
                 done += part;
                 if (room() == 0) {
                     pages.putInt(checksum(pages, pages.position() - PAYLOAD_BYTES));
@@ -81,7 +84,7 @@ final class ScratchFile implements AutoCloseable {
         }
 
         void finish() throws IOException {
-            append(new byte[room()], 0, room());
+            append(MemorySegment.ofArray(new byte[room()]), 0, room());
             flush();
         }
 

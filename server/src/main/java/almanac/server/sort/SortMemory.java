@@ -132,7 +132,10 @@ final class SortMemory {
         }
         wake(failure);
         if (written != null && !wanted) {
-            written.close();
+            written.release();
+        }
+        if (written != null || !wanted) {
+            batch.forEach(place -> place.run.release());
         }
     }
 
@@ -177,6 +180,7 @@ final class SortMemory {
         void add(MemoryRun run) {
             synchronized (SortMemory.this) {
                 if (shelves.contains(this)) {
+                    run.retain();
                     places.add(new Place(run, run.heldBytes()));
                     countStaying(run.heldBytes());
                     runBytes += run.heldBytes();
@@ -185,12 +189,15 @@ final class SortMemory {
             }
         }
 
-        List<Run> runs() {
+        /** The caller releases each. */
+        List<Run> retainRuns() {
             synchronized (SortMemory.this) {
                 if (!shelves.contains(this)) {
                     throw ErrorCode.UNAVAILABLE.because("The upload's rows were let go. Try again.");
                 }
-                return places.stream().map(place -> place.run).toList();
+                List<Run> runs = places.stream().map(place -> place.run).toList();
+                runs.forEach(Run::retain);
+                return runs;
             }
         }
 
@@ -200,12 +207,10 @@ final class SortMemory {
                     return;
                 }
                 runBytes -= stayingBytes;
-                for (Place place : places) {
-                    if (place.run instanceof DiskRun file) {
-                        // Freeing a large file takes the file system a while.
-                        disk.execute(file::close);
-                    }
-                }
+                // Those that are leaving belong to their writer.
+                List<Place> freed =
+                        places.stream().filter(place -> !place.leaving).toList();
+                disk.execute(() -> freed.forEach(place -> place.run.release()));
                 places.clear();
             }
             wake(null);

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +97,27 @@ class ParallelRowSorterTest {
                 assertThat(sort.file(0).join()).isEqualTo(expected);
                 pushing.join();
             }
+        }
+    }
+
+    @Test
+    void runsOutsideTheHeapStayReadableWhileTheyGoToDisk() {
+        String file = numbered(1_000_000);
+        // One thread makes the chunks large enough to leave the heap.
+        try (ParallelRowSorter sorter = new ParallelRowSorter(scratch, 1, 96 << 20)) {
+            Spill first = spill(sorter, body(file), PLAIN, 1);
+            Sort sort = sorter.sort(List.of(first), Duplicates.REFUSE);
+            byte[] expected = sort.file(0).join();
+            List<Spill> spills = new ArrayList<>(List.of(first));
+            for (int other = 0; other < 3; other++) {
+                CompletableFuture<Spill> pushing = start(sorter, body(file));
+                assertThat(sort.file(0).join()).isEqualTo(expected);
+                spills.add(pushing.join());
+            }
+            assertThat(sorter.scratchFilesWritten()).isPositive();
+            spills.forEach(Spill::close);
+            await(() -> sorter.heldBytes() == 0
+                    && Objects.requireNonNull(scratch.toFile().list()).length == 0);
         }
     }
 

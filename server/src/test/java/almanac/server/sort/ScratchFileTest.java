@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ class ScratchFileTest {
         try (ScratchFile file = new ScratchFile(channel)) {
             ScratchFile.Writer writer = file.writer();
             for (int offset = 0; offset < content.length; offset += 5000) {
-                writer.append(content, offset, 5000);
+                writer.append(MemorySegment.ofArray(content), offset, 5000);
             }
             writer.finish();
             for (int read = 0; read < 100; read++) {
