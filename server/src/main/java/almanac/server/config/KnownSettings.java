@@ -36,7 +36,8 @@ final class KnownSettings {
     private static final Set<String> TEXTS =
             Set.of("s3_endpoint", "s3_region", "s3_bucket", "tls_certificate", "tls_key", "tls_ca");
 
-    private static final Set<String> SWITCHES = Set.of(ClusterConfig.TLS, "allow_plaintext_network");
+    private static final Set<String> SWITCHES =
+            Set.of(ClusterConfig.TLS, "allow_plaintext_network", "compress_data_files");
 
     private KnownSettings() {}
 

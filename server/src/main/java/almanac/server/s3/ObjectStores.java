@@ -1,5 +1,6 @@
 package almanac.server.s3;
 
+import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.store.ClosableObjectStore;
@@ -11,9 +12,10 @@ public final class ObjectStores {
 
     /** A bucket if any {@code s3_} setting is there, and otherwise the cluster's own store nodes. */
     public static ClosableObjectStore open(ClusterConfig cluster, PeerNetwork network) {
-        return usesS3(cluster)
+        ClosableObjectStore store = usesS3(cluster)
                 ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()))
                 : new ReplicatedObjectStore(cluster, network);
+        return new CompressingStore(store, CompressingStore.isWanted(cluster, usesS3(cluster)));
     }
 
     public static boolean usesS3(ClusterConfig cluster) {

@@ -1,0 +1,180 @@
+package almanac.server.compress;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.ObjectRules;
+import almanac.server.store.Threads;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
+
+/**
+ * A store whose data files may be compressed. An object's first byte says whether it is, so the choice can change at any
+ * time. Offsets and lengths are those of the plain bytes, except in listings.
+ */
+public final class CompressingStore implements ClosableObjectStore {
+    public static final String SETTING = "compress_data_files";
+
+    private static final String DATA_FILES = ObjectNames.prefix(Address.Kind.BASE);
+    /** Smaller files are read whole, or often. */
+    private static final int LEAST_FILE_BYTES = 1 << 20;
+    /** Unpacking this much takes too little time to be worth a change of thread. */
+    private static final int LIGHT_BYTES = Frames.BLOCK_BYTES;
+
+    private static final int CACHE_BYTES = 16 << 20;
+    private static final int CACHE_ENTRY_BYTES = 256;
+
+    private final ClosableObjectStore store;
+    private final boolean compresses;
+    private final ExecutorService packers =
+            Threads.pool("store-pack", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+    private final ExecutorService unpackers = Threads.pool("store-unpack", 2);
+    /** Not Caffeine's asynchronous cache, which logs every load that fails. */
+    private final Map<Reading, CompletableFuture<Frames>> reading = new ConcurrentHashMap<>();
+
+    private final Cache<String, Frames> tables = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(CACHE_BYTES)
+            .<String, Frames>weigher((_, frames) -> CACHE_ENTRY_BYTES + Integer.BYTES * frames.blocks())
+            .build();
+
+    private record Reading(String name, Lane lane) {}
+
+    /** It reads compressed files even if it {@code compresses} none. */
+    public CompressingStore(ClosableObjectStore store, boolean compresses) {
+        this.store = store;
+        this.compresses = compresses;
+    }
+
+    /** Compression pays where files cross a network. On one machine it takes cores from the lookups. */
+    public static boolean isWanted(ClusterConfig cluster, boolean remoteStore) {
+        return cluster.settings().containsKey(SETTING)
+                ? cluster.isOn(SETTING)
+                : remoteStore
+                        || cluster.nodes().stream()
+                                        .map(NodeConfig::host)
+                                        .distinct()
+                                        .count()
+                                > 1;
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+        if (!compresses || !name.startsWith(DATA_FILES) || content.length < LEAST_FILE_BYTES) {
+            return store.put(name, content, lane);
+        }
+        ObjectRules.checkRange(name, 0, content.length);
+        return Threads.submit(packers, () -> Frames.compress(content))
+                .thenCompose(bytes -> store.put(name, bytes, lane));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
+        if (!name.startsWith(DATA_FILES)) {
+            return store.get(name, offset, length, lane);
+        }
+        ObjectRules.checkRange(name, offset, length);
+        return withTable(name, lane, frames -> {
+            if (frames.equals(Frames.NONE)) {
+                return store.get(name, offset, length, lane);
+            }
+            if (offset + length > frames.plainBytes()) {
+                throw ObjectRules.outside(name, offset, length);
+            }
+            int from = (int) offset;
+            int start = frames.offset(from / Frames.BLOCK_BYTES);
+            int end = frames.offset(Math.ceilDiv(from + length, Frames.BLOCK_BYTES));
+            return store.get(name, start, end - start, lane)
+                    .thenCompose(bytes -> Threads.submit(
+                            length <= LIGHT_BYTES ? Runnable::run : unpackers,
+                            () -> frames.range(bytes, from, length)));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> stream(String name, long length, Sink sink) {
+        if (!name.startsWith(DATA_FILES)) {
+            return store.stream(name, length, sink);
+        }
+        ObjectRules.checkRange(name, 0, length);
+        return withTable(name, Lane.BULK, frames -> {
+            if (frames.equals(Frames.NONE)) {
+                return store.stream(name, length, sink);
+            }
+            if (length != frames.plainBytes()) {
+                throw ObjectRules.outside(name, 0, length);
+            }
+            return store.stream(name, frames.offset(frames.blocks()), new Unpacker(frames, sink));
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
+        return store.list(prefix, after, limit);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(List<String> names) {
+        return store.delete(names);
+    }
+
+    @Override
+    public boolean hasRoomForUploads() {
+        return store.hasRoomForUploads();
+    }
+
+    @Override
+    public void close() {
+        packers.shutdown();
+        unpackers.shutdown();
+        store.close();
+    }
+
+    private <T> CompletableFuture<T> withTable(String name, Lane lane, Function<Frames, CompletableFuture<T>> read) {
+        return table(name, lane).thenCompose(read).exceptionallyCompose(failure -> {
+            tables.invalidate(name);
+            Throwable cause = AlmanacException.unwrap(failure);
+            return failedFuture(
+                    cause instanceof CorruptFileException
+                            ? ErrorCode.UNAVAILABLE.because(name + " can't be read: " + cause.getMessage())
+                            : cause);
+        });
+    }
+
+    /** Readers in one lane share a read of the table. A prompt one never waits for a bulk one. */
+    private CompletableFuture<Frames> table(String name, Lane lane) {
+        Frames known = tables.getIfPresent(name);
+        if (known != null) {
+            return completedFuture(known);
+        }
+        Reading key = new Reading(name, lane);
+        CompletableFuture<Frames> table = reading.computeIfAbsent(key, _ -> readTable(name, lane));
+        return table.whenComplete((_, _) -> reading.remove(key, table));
+    }
+
+    private CompletableFuture<Frames> readTable(String name, Lane lane) {
+        return store.get(name, 0, Frames.HEADER_BYTES, lane)
+                .thenApply(Frames::prefixBytes)
+                .thenCompose(prefixBytes -> prefixBytes == 0
+                        ? completedFuture(Frames.NONE)
+                        : store.get(name, 0, prefixBytes, lane).thenApply(Frames::read))
+                .thenApply(frames -> {
+                    tables.put(name, frames);
+                    return frames;
+                });
+    }
+}
