@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import almanac.server.net.PeerNetwork;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -58,6 +59,7 @@ final class Http1Guard extends ChannelDuplexHandler {
                                 ChannelPipeline pipeline = ((NetSocketInternal) socket)
                                         .channelHandlerContext()
                                         .pipeline();
+                                PeerNetwork.allowLargeReads(pipeline.channel(), options.getMaxChunkSize());
                                 setUpHttp.handle(socket);
                                 Http1Guard guard = new Http1Guard(pipeline, idleMillis);
                                 if (socket.isSsl()) {

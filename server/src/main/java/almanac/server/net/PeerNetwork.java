@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -55,6 +57,13 @@ public final class PeerNetwork {
                 .setEventLoopPoolSize(count)
                 .setWorkerPoolSize(1)
                 .setInternalBlockingPoolSize(1));
+    }
+
+    /**
+     * Lets a busy connection be read in larger pieces than Netty's 64 KiB. It has an effect only before the first read.
+     */
+    public static void allowLargeReads(Channel channel, int mostBytes) {
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2048, mostBytes));
     }
 
     public HttpServerOptions serverOptions(String host, int port) {

@@ -1,7 +1,7 @@
 package almanac.server.store;
 
+import almanac.server.net.PeerNetwork;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
@@ -37,11 +37,13 @@ final class IncomingBody extends ChannelInboundHandlerAdapter implements Seal.So
     IncomingBody(HttpConnection connection, LongPredicate givesUpAfterMillis) {
         this.vertxHandler = ((ConnectionBase) connection).channelHandlerContext();
         this.givesUpAfterMillis = givesUpAfterMillis;
-        vertxHandler
-                .channel()
-                .config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1024, 64 << 10, CHUNK_BYTES));
         vertxHandler.pipeline().addBefore(vertxHandler.name(), null, this);
+    }
+
+    /** Call it on every new connection that may carry such a body. */
+    static HttpConnection prepare(HttpConnection connection) {
+        PeerNetwork.allowLargeReads(((ConnectionBase) connection).channel(), CHUNK_BYTES);
+        return connection;
     }
 
     @Override

@@ -73,7 +73,8 @@ final class LaneServer implements AutoCloseable {
                 .setHttp2ClearTextEnabled(false)
                 .setMaxChunkSize(IncomingBody.CHUNK_BYTES);
         Supplier<Deployable> server = () -> context -> loops.createHttpServer(options)
-                .connectionHandler(connection -> connection.exceptionHandler(e -> LOG.debug("connection lost", e)))
+                .connectionHandler(connection ->
+                        IncomingBody.prepare(connection).exceptionHandler(e -> LOG.debug("connection lost", e)))
                 .requestHandler(request -> guarded(request, () -> route(request)))
                 .listen();
         loops.deployVerticle(server, new DeploymentOptions().setInstances(loopCount))

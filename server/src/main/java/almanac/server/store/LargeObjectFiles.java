@@ -14,7 +14,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,13 +28,11 @@ final class LargeObjectFiles {
 
     private final Path folder;
     private final AtomicLong numbers = new AtomicLong();
-    private final long sliceBytes;
-    private final Semaphore bulkSyncs;
+    private final BulkSyncs bulkSyncs;
 
-    LargeObjectFiles(Path folder, StoreSettings settings) {
+    LargeObjectFiles(Path folder, BulkSyncs bulkSyncs) {
         this.folder = folder;
-        this.sliceBytes = settings.syncSliceBytes();
-        this.bulkSyncs = new Semaphore(settings.bulkSyncs(), true);
+        this.bulkSyncs = bulkSyncs;
     }
 
     /** The objects from earlier runs. One whose header is unreadable stays known, so that reads report it corrupt. */
@@ -53,18 +50,17 @@ final class LargeObjectFiles {
         return found;
     }
 
-    /**
-     * Blocks until the object is durable. Bulk data is synced slice by slice, a few slices at a time, so that a small
-     * sync on the same disk never finds much ahead of it.
-     */
+    /** Blocks until the object is durable. It is synced slice by slice. */
     Stored.InFile write(SealedReader reader, Lane lane) throws IOException {
         Seal seal = reader.seal();
         String file = "%s_%016x".formatted(seal.name().replace('/', '.'), numbers.incrementAndGet());
         Path draft = folder.resolve(file + DRAFT);
         try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, WRITE)) {
             Disk.write(channel, 0, reader.prefix());
+            long[] synced = {0};
             reader.readContent((position, piece) -> {
-                if (position > 0 && position % sliceBytes == 0) {
+                if (position - synced[0] >= bulkSyncs.sliceBytes()) {
+                    synced[0] = position;
                     sync(channel, lane);
                 }
                 Disk.write(channel, seal.prefixBytes() + position, piece);
@@ -79,14 +75,10 @@ final class LargeObjectFiles {
     }
 
     private void sync(FileChannel channel, Lane lane) throws IOException {
-        int permits = lane == Lane.BULK ? 1 : 0;
-        if (permits > 0) {
-            bulkSyncs.acquireUninterruptibly();
-        }
-        try {
+        if (lane == Lane.BULK) {
+            bulkSyncs.sync(channel);
+        } else {
             channel.force(false);
-        } finally {
-            bulkSyncs.release(permits);
         }
     }
 

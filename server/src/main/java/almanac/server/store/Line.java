@@ -80,7 +80,8 @@ final class Line {
         this.client = loops.httpClientBuilder()
                 .with(network.clientOptions().setMaxChunkSize(IncomingBody.CHUNK_BYTES))
                 .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE).setMaxWaitQueueSize(MAX_WAITING_PER_NODE))
-                .withConnectHandler(connection -> connection.exceptionHandler(reportedByItsCall -> {}))
+                .withConnectHandler(
+                        connection -> IncomingBody.prepare(connection).exceptionHandler(reportedByItsCall -> {}))
                 .build();
         every(CHECK_MILLIS, this::giveUpOverdue);
     }

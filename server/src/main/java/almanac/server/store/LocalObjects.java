@@ -37,6 +37,7 @@ final class LocalObjects implements AutoCloseable {
     private final Path logFolder;
     private final FileChannel lock;
     private final DiskSpace space;
+    private final BulkSyncs bulkSyncs;
     private final LargeObjectFiles largeFiles;
     private final SmallObjectLog promptLog;
     private final SmallObjectLog bulkLog;
@@ -55,7 +56,8 @@ final class LocalObjects implements AutoCloseable {
         }
         logFolder = folder.resolve("small");
         space = new DiskSpace(folder, settings.capacityBytes());
-        largeFiles = new LargeObjectFiles(folder.resolve("large"), settings);
+        bulkSyncs = new BulkSyncs(settings);
+        largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
         int fileBytes = settings.logFileBytes();
         promptLog = new SmallObjectLog("store-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
         bulkLog =
@@ -88,6 +90,7 @@ final class LocalObjects implements AutoCloseable {
         }
         space.claim(LogFile.recordBytes(seal), purpose);
         if (purpose.lane == Lane.PROMPT) {
+            bulkSyncs.notePromptWrite();
             recent.add(seal, sealed.slice(sealed.position() + seal.prefixBytes(), seal.length()));
         }
         return (purpose.lane == Lane.PROMPT ? promptLog : bulkLog)

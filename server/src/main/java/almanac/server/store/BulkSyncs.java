@@ -1,0 +1,48 @@
+package almanac.server.store;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Paces bulk writes, so that a small sync on the same disk never finds much ahead of it. While no edit is being saved,
+ * slices are twice as large, and twice as many are synced at once.
+ */
+final class BulkSyncs {
+    private static final int QUIET_FACTOR = 2;
+    private static final long QUIET_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final long sliceBytes;
+    private final Semaphore turns;
+    private volatile long lastPromptNanos = System.nanoTime();
+
+    BulkSyncs(StoreSettings settings) {
+        sliceBytes = settings.syncSliceBytes();
+        turns = new Semaphore(QUIET_FACTOR * settings.bulkSyncs(), true);
+    }
+
+    void notePromptWrite() {
+        lastPromptNanos = System.nanoTime();
+    }
+
+    /** How much a writer may leave unsynced. */
+    long sliceBytes() {
+        return isQuiet() ? QUIET_FACTOR * sliceBytes : sliceBytes;
+    }
+
+    /** Waits for a turn, and syncs. */
+    void sync(FileChannel channel) throws IOException {
+        int permits = isQuiet() ? 1 : QUIET_FACTOR;
+        turns.acquireUninterruptibly(permits);
+        try {
+            channel.force(false);
+        } finally {
+            turns.release(permits);
+        }
+    }
+
+    private boolean isQuiet() {
+        return System.nanoTime() - lastPromptNanos > QUIET_AFTER_NANOS;
+    }
+}
