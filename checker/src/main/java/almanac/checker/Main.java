@@ -1,5 +1,6 @@
 package almanac.checker;
 
+import almanac.checker.nemesis.Kind;
 import almanac.checker.nemesis.LocalCluster;
 import almanac.checker.nemesis.LocalCluster.Layout;
 import almanac.checker.nemesis.Nemesis;
@@ -55,6 +56,7 @@ public final class Main {
                             defaultValue = "SEPARATE",
                             description = "13 processes (SEPARATE), or 3 with every role (COMBINED).")
                     Layout layout,
+            @Option(names = "--tls", description = "Encrypt every connection.") boolean tls,
             @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A further setting of the cluster.")
                     @Nullable
                     List<String> settings,
@@ -78,40 +80,34 @@ public final class Main {
                             paramLabel = "KIND",
                             description = "Only these of ${COMPLETION-CANDIDATES}.")
                     @Nullable
-                    List<Nemesis.Kind> kinds)
+                    List<Kind> kinds)
             throws IOException, InterruptedException {
         List<String> options = new ArrayList<>(List.of("--port=" + port));
+        if (tls) {
+            options.add("--tls");
+        }
         if (settings != null) {
             settings.forEach(setting -> options.add("--set=" + setting));
         }
         Path file = runLocally(
-                folder,
-                layout,
-                options,
-                seed,
-                kinds == null ? Nemesis.Kind.ROUND : kinds,
-                faults,
-                Duration.ofSeconds(seconds));
+                folder, layout, options, seed, kinds == null ? Kind.ROUND : kinds, faults, Duration.ofSeconds(seconds));
         return verify(List.of(file));
     }
 
     /** Returns the record. Retention is short, so that cleaning runs, but outcomes outlast any fault. */
     static Path runLocally(
-            Path folder,
-            Layout layout,
-            List<String> given,
-            long seed,
-            List<Nemesis.Kind> kinds,
-            int faults,
-            Duration limit)
+            Path folder, Layout layout, List<String> given, long seed, List<Kind> kinds, int faults, Duration limit)
             throws IOException, InterruptedException {
         Path almanac = Path.of(System.getProperty("almanac.home"), "bin", "almanac");
         Path file = folder.resolve("record.jsonl");
         List<String> options = new ArrayList<>(List.of("--set=history_seconds=90", "--set=idempotency_seconds=240"));
+        if (kinds.stream().anyMatch(Kind::damagesStore)) {
+            Nemesis.QUICK_SCRUB.forEach(setting -> options.add("--set=" + setting));
+        }
         options.addAll(given);
         try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options);
                 Recorder recorder = new Recorder(file);
-                Workload workload = new Workload(local.cluster(), recorder, seed)) {
+                Workload workload = new Workload(local::cluster, recorder, seed)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));
             workload.start();
             new Nemesis(local, workload, recorder, seed).run(kinds, faults, limit);
@@ -144,8 +140,9 @@ public final class Main {
                     long seed,
             @Parameters(paramLabel = "RECORD", description = "The file to write.") Path file)
             throws IOException, InterruptedException {
+        Cluster nodes = Cluster.read(cluster);
         try (Recorder recorder = new Recorder(file);
-                Workload workload = new Workload(Cluster.read(cluster), recorder, seed)) {
+                Workload workload = new Workload(() -> nodes, recorder, seed)) {
             workload.start();
             for (long second = 0; second < seconds && (stopFile == null || !Files.exists(stopFile)); second++) {
                 Thread.sleep(1000);

@@ -2,8 +2,8 @@ package almanac.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.checker.nemesis.Kind;
 import almanac.checker.nemesis.LocalCluster.Layout;
-import almanac.checker.nemesis.Nemesis.Kind;
 import almanac.checker.record.Recorder;
 import almanac.checker.verify.Promise;
 import almanac.checker.verify.Report;

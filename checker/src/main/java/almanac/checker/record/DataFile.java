@@ -2,24 +2,35 @@ package almanac.checker.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A file's rows as a function of its seed, so that a record needn't hold them. Any two files share many rows and cells
  * and differ in many, which reaches every branch of the merge rule.
+ *
+ * @param wide whether it has the {@link #EXTRA_COLUMN}
  */
-public record DataFile(long seed, int span) {
-    public static final DataFile NONE = new DataFile(0, 0);
+public record DataFile(long seed, int span, boolean wide) {
+    public static final DataFile NONE = new DataFile(0, 0, false);
     public static final String KEY_COLUMN = "k";
+    public static final String EXTRA_COLUMN = "d";
     public static final List<String> COLUMNS = List.of(KEY_COLUMN, "a", "b", "c");
 
+    private static final List<String> WIDE_COLUMNS = List.of(KEY_COLUMN, "a", "b", "c", EXTRA_COLUMN);
     private static final String FILLER = "-".repeat(48);
 
     public static String key(int index) {
         return index % 7 == 3 ? index + ":é/ ?%+" : index + ":";
+    }
+
+    public List<String> columns() {
+        return wide ? WIDE_COLUMNS : COLUMNS;
     }
 
     public @Nullable Map<String, String> row(String key) {
@@ -28,20 +39,26 @@ public record DataFile(long seed, int span) {
         if (index >= span || random.nextInt(5) == 0) {
             return null;
         }
-        return Map.of(KEY_COLUMN, key, "a", cell(random), "b", cell(random), "c", index + FILLER);
+        String a = cell(random, "007");
+        String b = cell(random, "007");
+        return wide
+                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER, EXTRA_COLUMN, cell(random, ""))
+                : Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER);
     }
 
-    private String cell(SplittableRandom random) {
-        return random.nextInt(3) == 0 ? "f" + seed : "007";
+    private String cell(SplittableRandom random, String usual) {
+        return random.nextInt(3) == 0 ? "f" + seed : usual;
     }
 
-    /** One of {@code parts} whole CSV files, counting from 1. */
+    /** One of {@code parts} whole CSV files, counting from 1. Each has the key first, and its own order of the rest. */
     public byte[] csv(int part, int parts) {
-        StringBuilder text = new StringBuilder(String.join(",", COLUMNS)).append('\n');
+        List<String> header = new ArrayList<>(columns());
+        Collections.shuffle(header.subList(1, header.size()), new Random(seed * 1_000_003 + part));
+        StringBuilder text = new StringBuilder(String.join(",", header)).append('\n');
         for (int index = part - 1; index < span; index += parts) {
             Map<String, String> row = row(key(index));
             if (row != null) {
-                COLUMNS.forEach(column -> text.append(row.get(column)).append(','));
+                header.forEach(column -> text.append(row.get(column)).append(','));
                 text.setCharAt(text.length() - 1, '\n');
             }
         }

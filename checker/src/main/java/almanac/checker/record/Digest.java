@@ -15,13 +15,20 @@ public record Digest(long rows, long sum) {
         return row == null ? this : new Digest(rows - 1, sum - hash(row));
     }
 
-    private static long hash(Map<String, String> row) {
-        long hash = row.size();
-        for (String column : DataFile.COLUMNS) {
-            String cell = row.get(column) + ",";
-            for (int i = 0; i < cell.length(); i++) {
-                hash = Long.rotateLeft((hash ^ cell.charAt(i)) * 0x9E3779B97F4A7C15L, 29);
+    /** Of a row's columns and cells, whatever their order. */
+    public static long hash(@Nullable Map<String, String> row) {
+        long sum = 0;
+        if (row != null) {
+            for (Map.Entry<String, String> cell : row.entrySet()) {
+                sum += mix(mix(1, cell.getKey()) + 1, cell.getValue());
             }
+        }
+        return mix(sum, row == null ? "" : "row");
+    }
+
+    private static long mix(long hash, String text) {
+        for (int i = 0; i < text.length(); i++) {
+            hash = Long.rotateLeft((hash ^ text.charAt(i)) * 0x9E3779B97F4A7C15L, 29);
         }
         return hash;
     }

@@ -41,13 +41,13 @@ public sealed interface Entry {
     }
 
     /** A fault, from its start until it was undone. */
-    record Fault(String kind, List<String> nodes, long startMicros, long endMicros) implements Entry {
-        public static final String POINTERS_DOWN = "pointers-down";
-        public static final String STORES_DOWN = "stores-down";
-    }
+    record Fault(String kind, List<String> nodes, long startMicros, long endMicros) implements Entry {}
 
     /** Whether all nodes were running, ready and safe to stop again after a fault. */
     record Recovery(boolean whole, String lastAwaited, long startMicros, long endMicros) implements Entry {}
+
+    /** The cluster was destroyed, and all later calls went to one that was made from a backup. */
+    record Recovered(long backupStartMicros, long backupEndMicros, long lostMicros) implements Entry {}
 
     enum Step {
         /** A request whose reply gives a write's outcome. */
@@ -63,6 +63,8 @@ public sealed interface Entry {
         POLL,
         ABORT,
         READ,
+        /** A read of a recovered cluster, before any write. */
+        RECOVERED,
         /** A read after all writes and faults have ended. */
         FINAL
     }

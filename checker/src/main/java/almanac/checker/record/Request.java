@@ -19,7 +19,8 @@ public sealed interface Request {
         }
     }
 
-    record Upload(DataFile file, Options options, boolean overwriteEdits, Intent intent) implements Request {}
+    record Upload(DataFile file, Options options, boolean overwriteEdits, boolean allowSchemaChange, Intent intent)
+            implements Request {}
 
     record Restore(long version, Options options) implements Request {}
 
@@ -34,6 +35,12 @@ public sealed interface Request {
     record Scan(@Nullable Long version, boolean paged) implements Request {}
 
     record Changes(long after) implements Request {}
+
+    /** The newest pages of the history, or all of them. */
+    record Commits(boolean all) implements Request {}
+
+    /** All pages of the edits that an upload met. The reply holds hashes in place of rows. */
+    record UploadEdits(String upload, long version) implements Request {}
 
     record Info() implements Request {}
 
@@ -53,9 +60,10 @@ public sealed interface Request {
         }
     }
 
-    /** Only {@code COMMIT} may lead to a version. */
+    /** Only the first two may lead to a version. */
     enum Intent {
         COMMIT,
+        ABORT_AFTER_COMMIT,
         DRY_RUN,
         BROKEN_FILE,
         GIVE_UP
@@ -66,6 +74,11 @@ public sealed interface Request {
         KEYS,
         TABLES,
         RESP,
-        CLIENT
+        CLIENT_HTTP,
+        CLIENT_RESP;
+
+        public boolean throughLibrary() {
+            return this == CLIENT_HTTP || this == CLIENT_RESP;
+        }
     }
 }

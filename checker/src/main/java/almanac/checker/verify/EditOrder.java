@@ -16,21 +16,23 @@ import org.jspecify.annotations.Nullable;
 /** Finds the rows that a key can end with when the writes of one version are applied in any order that they allow. */
 final class EditOrder {
     private final String key;
+    private final List<String> columns;
     private final List<Edits> writes;
     private final Set<State> visited = new HashSet<>();
     private final List<@Nullable Map<String, String>> results = new ArrayList<>();
 
     private record State(BitSet applied, @Nullable Map<String, String> row) {}
 
-    private EditOrder(String key, List<Edits> writes) {
+    private EditOrder(String key, List<String> columns, List<Edits> writes) {
+        this.columns = columns;
         this.key = key;
         this.writes = writes;
     }
 
     /** Empty if a patch or a condition fails in every order. */
     static List<@Nullable Map<String, String>> results(
-            String key, @Nullable Map<String, String> before, List<Edits> writes) {
-        EditOrder search = new EditOrder(key, writes);
+            String key, List<String> columns, @Nullable Map<String, String> before, List<Edits> writes) {
+        EditOrder search = new EditOrder(key, columns, writes);
         search.visit(new State(new BitSet(), before));
         return search.results;
     }
@@ -69,7 +71,7 @@ final class EditOrder {
         visit(new State(applied, row));
     }
 
-    private static @Nullable Map<String, String> edited(@Nullable Map<String, String> before, Edit edit) {
+    private @Nullable Map<String, String> edited(@Nullable Map<String, String> before, Edit edit) {
         if (edit.row() == null) {
             return null;
         }
@@ -77,7 +79,7 @@ final class EditOrder {
         if (edit.op().equals("patch")) {
             row.putAll(Objects.requireNonNull(before));
         } else {
-            DataFile.COLUMNS.forEach(column -> row.put(column, ""));
+            columns.forEach(column -> row.put(column, ""));
             row.put(DataFile.KEY_COLUMN, edit.key());
         }
         row.putAll(edit.row());

@@ -17,13 +17,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Replays one table's acknowledged writes, version by version, into a model, and says when each version can have been current. */
 final class History {
-    final Model model = new Model();
+    final Model model;
+
+    /** 0, or the version that a recovery jumped to. */
+    final long firstVersion;
 
     /** Versions that some client had heard of: the table was at least there. */
     final Timeline known = new Timeline();
@@ -38,10 +40,17 @@ final class History {
     private long lastVersion;
     private long lastSentMicros = Long.MIN_VALUE + 1;
 
-    History(String table, List<Write> writes, List<Call> reads, Report report) {
+    History(String table, Backup.Start start, List<Call> reads, Report report) {
+        model = start.model();
+        firstVersion = start.version();
+        lastVersion = firstVersion;
+        known.add(Long.MIN_VALUE, firstVersion);
+        possible.add(Long.MIN_VALUE, firstVersion);
         this.table = table;
         this.report = report;
-        commits = writes.stream().filter(write -> !write.refused()).collect(Collectors.groupingBy(Write::version));
+        commits = start.writes().stream()
+                .filter(write -> !write.refused() && !write.dryRun())
+                .collect(Collectors.groupingBy(Write::version));
         commits.forEach((version, commit) -> commit.forEach(write -> known.add(write.endMicros(), version)));
         for (Call read : reads) {
             known.add(read.endMicros(), read.version());
@@ -49,6 +58,10 @@ final class History {
                 addChanges(page.after(), read);
             }
         }
+        commits.keySet().stream()
+                .filter(version -> version < firstVersion)
+                .forEach(version ->
+                        report.check(Promise.NO_VERSION_TWICE, false, () -> "After a recovery: " + writes(version)));
         long newest = known.at(Long.MAX_VALUE);
         while (lastVersion < newest && replay(lastVersion + 1)) {
             lastVersion++;
@@ -66,11 +79,32 @@ final class History {
         return version <= lastVersion;
     }
 
+    List<Write> writes(long version) {
+        return commits.getOrDefault(version, List.of());
+    }
+
+    /** What the history calls a version's commit. */
+    String kind(long version) {
+        if (version == firstVersion) {
+            return "recover";
+        }
+        Request request = writes(version).stream()
+                .map(Write::request)
+                .filter(each -> !(each instanceof Request.Create))
+                .findFirst()
+                .orElse(new Request.Create());
+        return switch (request) {
+            case Request.Drop _ -> "drop";
+            case Request.Upload _ -> "replace";
+            case Request.Restore _, Request.Undo _ -> "restore";
+            default -> model.exists(version - 1) ? "edit" : "create";
+        };
+    }
+
     /** The edits of a key that a version committed. */
     List<Edit> edits(long version, String key) {
-        return commits.getOrDefault(version, List.of()).stream()
-                .flatMap(
-                        write -> write.request() instanceof Edits edits ? edits.edits().stream() : Stream.<Edit>empty())
+        return writes(version).stream()
+                .flatMap(Write::edits)
                 .filter(edit -> edit.key().equals(key))
                 .toList();
     }
@@ -80,13 +114,22 @@ final class History {
                 .path("changes")
                 .valueStream()
                 .collect(Collectors.groupingBy(change -> change.path("version").asLong()));
-        for (long version = after + 1; version <= page.version(); version++) {
-            changes.put(version, listed.getOrDefault(version, List.of()));
+        report.check(
+                Promise.EXACT_CHANGES,
+                after >= firstVersion - 1
+                        && listed.keySet().stream().allMatch(each -> each > after && each <= page.version()),
+                page::toString);
+        for (long version = Math.max(after, firstVersion) + 1; version <= page.version(); version++) {
+            List<JsonNode> now = listed.getOrDefault(version, List.of());
+            List<JsonNode> earlier = changes.put(version, now);
+            if (earlier != null) {
+                report.check(Promise.EXACT_CHANGES, earlier.equals(now), () -> earlier + " then " + now);
+            }
         }
     }
 
     private boolean replay(long version) {
-        List<Write> all = commits.getOrDefault(version, List.of());
+        List<Write> all = writes(version);
         // Making a table that exists commits nothing, and answers with the version that it has.
         List<Write> writes = all.stream()
                 .filter(write -> !(write.request() instanceof Request.Create))
@@ -112,6 +155,9 @@ final class History {
             report.saw("committed: " + write.request().getClass().getSimpleName());
         }
         if (creates) {
+            lastSentMicros = Math.max(
+                    lastSentMicros,
+                    all.stream().mapToLong(Write::startMicros).min().orElseThrow());
             model.setExists(version, true);
         }
         return onlyEdits ? replayEdits(version, writes) : replayWhole(writes.getFirst());
@@ -121,13 +167,8 @@ final class History {
         long version = write.version();
         List<JsonNode> listed = changes.get(version);
         if (listed != null) {
-            String op = switch (write.request()) {
-                case Request.Drop _ -> "drop";
-                case Request.Upload _ -> "replace";
-                default -> "restore";
-            };
             boolean same = listed.size() == 1
-                    && listed.getFirst().path("op").asString().equals(op);
+                    && listed.getFirst().path("op").asString().equals(kind(version));
             report.check(Promise.EXACT_CHANGES, same, () -> listed + " for " + write);
         }
         if (write.request() instanceof Request.Drop) {
@@ -153,6 +194,11 @@ final class History {
                     .forEach(key ->
                             byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(edits));
         }
+        if (writes.stream().anyMatch(Write::editsExtraColumn)
+                && !report.check(
+                        Promise.COLUMNS, model.file(version).wide(), () -> "There was no such column: " + writes)) {
+            return false;
+        }
         List<JsonNode> listed = changes.get(version);
         Map<String, @Nullable Map<String, String>> shown = new HashMap<>();
         if (listed != null) {
@@ -173,7 +219,8 @@ final class History {
     private boolean replayKey(
             long version, String key, List<Edits> writes, Map<String, @Nullable Map<String, String>> shown) {
         Map<String, String> before = model.row(version - 1, key);
-        List<@Nullable Map<String, String>> results = EditOrder.results(key, before, writes);
+        List<@Nullable Map<String, String>> results =
+                EditOrder.results(key, model.file(version).columns(), before, writes);
         List<Edit> edits = edits(version, key);
         Supplier<String> context =
                 () -> "Key %s of %s at version %d was %s before %s".formatted(key, table, version, before, writes);

@@ -27,6 +27,19 @@ final class Model {
      */
     record Written(@Nullable Map<String, String> row, boolean whole, Set<String> patched) {}
 
+    /** A table that starts at {@code jump} with the file and the edits that this one has at {@code version}. */
+    Model recovered(long version, long jump) {
+        Model model = new Model();
+        model.beginEra(jump, file(version));
+        model.setExists(jump, exists(version));
+        for (String key : writtenKeys(version)) {
+            if (!writes(version, key).isEmpty()) {
+                model.write(jump, key, new Written(row(version, key), true, Set.of()));
+            }
+        }
+        return model;
+    }
+
     boolean exists(long version) {
         return Objects.requireNonNull(existence.floorEntry(version)).getValue();
     }
@@ -42,6 +55,15 @@ final class Model {
     /** How many uploads, restores and drops came after one version, up to another. */
     int erasBetween(long after, long last) {
         return after >= last ? 0 : eras.subMap(after, false, last, true).size();
+    }
+
+    /** As {@link #erasBetween}, but a drop and the commit that makes the table again are one. */
+    long uploadsBetween(long after, long last) {
+        return after >= last
+                ? 0
+                : eras.subMap(after, false, last, true).keySet().stream()
+                        .filter(version -> exists(version - 1))
+                        .count();
     }
 
     DataFile file(long version) {

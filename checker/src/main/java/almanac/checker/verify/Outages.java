@@ -20,43 +20,95 @@ final class Outages {
     /** A table with fewer edits than this a second can't show a stall. */
     private static final long BUSY_EDITS = 2;
 
+    /** Faults that leave a copy of every table, and no reason to turn a lookup away. */
+    private static final Set<String> SPARE_COPIES =
+            Set.of("pointers-down", "stores-down", "damage-copy", "damage-store");
+
+    /** Changes in which a copy goes only once its successor has caught up. */
+    private static final Set<String> MOVE_COPIES = Set.of("add-serve", "drain-serve", "remove-serve");
+
+    private static final String FILLING_DISKS = "filling-disks";
+
     /** With fewer lookups than this, all may have gone to nodes that were down. */
     private static final int ENOUGH_LOOKUPS = 20;
 
     private Outages() {}
 
     static void check(List<Fault> faults, List<Call> calls, Report report) {
+        // A table whose number of copies changes may be down to one.
+        Set<String> moving = calls.stream()
+                .filter(call -> call.request() instanceof Request.Copies)
+                .map(Call::table)
+                .collect(Collectors.toSet());
         for (Fault fault : faults) {
             report.saw("faults");
             report.saw("faults: " + fault.kind());
-            if (fault.kind().equals(Fault.POINTERS_DOWN) || fault.kind().equals(Fault.STORES_DOWN)) {
-                checkLookups(fault, calls, report);
+            List<Call> during = calls.stream()
+                    .filter(call -> call.startMicros() > fault.startMicros() && call.endMicros() < fault.endMicros())
+                    .toList();
+            checkLookups(fault, during, moving, report);
+            if (fault.kind().equals(FILLING_DISKS)) {
+                checkEdits(fault, during, report);
             }
         }
         reportStalls(faults, calls, report);
     }
 
-    /** Looks at the second half of the outage, and at tables that exist and whose copies stay where they are. */
-    private static void checkLookups(Fault fault, List<Call> calls, Report report) {
-        long from = fault.startMicros() / 2 + fault.endMicros() / 2;
-        Set<String> moving = calls.stream()
-                .filter(call -> call.request() instanceof Request.Copies)
-                .map(Call::table)
-                .collect(Collectors.toSet());
-        calls.stream()
+    /**
+     * No lookup may be turned away, and some must be answered late in the fault. One that got no reply in time says too
+     * little, since the machine may be busy.
+     */
+    private static void checkLookups(Fault fault, List<Call> during, Set<String> moving, Report report) {
+        boolean judged = SPARE_COPIES.contains(fault.kind()) || MOVE_COPIES.contains(fault.kind());
+        long late = fault.startMicros() / 2 + fault.endMicros() / 2;
+        during.stream()
                 .filter(call -> call.request() instanceof Request.Lookup lookup && lookup.minVersion() == 0)
-                .filter(call -> call.startMicros() > from
-                        && call.endMicros() < fault.endMicros()
-                        && !moving.contains(call.table()))
+                .filter(call -> MOVE_COPIES.contains(fault.kind()) || !moving.contains(call.table()))
                 .collect(Collectors.groupingBy(Call::table))
                 .forEach((_, lookups) -> {
-                    if (lookups.size() >= ENOUGH_LOOKUPS) {
+                    List<Call> turnedAway = lookups.stream()
+                            .filter(call -> call.status() >= 500)
+                            .toList();
+                    List<Call> lateOnes = lookups.stream()
+                            .filter(call -> call.startMicros() > late)
+                            .toList();
+                    if (judged) {
                         report.check(
                                 Promise.LOOKUPS_GO_ON,
-                                lookups.stream().anyMatch(Reads::answered),
-                                () -> fault + ": " + lookups.getLast());
+                                turnedAway.isEmpty()
+                                        && (lateOnes.size() < ENOUGH_LOOKUPS
+                                                || lateOnes.stream().anyMatch(Call::settled)),
+                                () -> "%s: %d of %d turned away: %s"
+                                        .formatted(
+                                                fault,
+                                                turnedAway.size(),
+                                                lookups.size(),
+                                                turnedAway.isEmpty() ? lookups.getLast() : turnedAway.getFirst()));
+                    } else {
+                        turnedAway.forEach(_ -> report.saw("lookups turned away during: " + fault.kind()));
                     }
                 });
+    }
+
+    private static void checkEdits(Fault fault, List<Call> during, Report report) {
+        List<Call> full = during.stream()
+                .filter(call -> call.status() == 507 || call.code().equals("storage_full"))
+                .toList();
+        List<Call> wrong = full.stream()
+                .filter(call -> call.request() instanceof Request.Edits
+                        || call.request() instanceof Request.Lookup
+                        || call.request() instanceof Request.Undo)
+                .toList();
+        if (!full.isEmpty()) {
+            boolean edited = during.stream()
+                    .anyMatch(call -> call.request() instanceof Request.Edits
+                            && call.status() == 200
+                            && call.startMicros() > full.getFirst().endMicros());
+            report.check(
+                    Promise.EDITS_GO_ON,
+                    wrong.isEmpty() && edited,
+                    () -> fault + ": " + (wrong.isEmpty() ? full : wrong).getFirst());
+        }
     }
 
     /** A stall is the longest time, overlapping a fault, in which some busy table had no edit answered. */

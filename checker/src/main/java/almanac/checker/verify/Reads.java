@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -54,11 +55,11 @@ final class Reads {
             } else if (read.request() instanceof Scan scan) {
                 checkScan(read, scan);
             } else if (read.request() instanceof Request.Info) {
-                long known = history.known.before(read.startMicros());
-                report.check(
-                        Promise.LATEST,
-                        read.version() >= known,
-                        () -> "Version " + known + " was known before " + read);
+                checkInfo(read);
+            } else if (read.request() instanceof Request.Commits commits) {
+                new Commits(history, refusals).check(read, commits.all(), report);
+            } else if (read.request() instanceof Request.UploadEdits edits && history.reaches(edits.version())) {
+                checkUploadEdits(read, edits.version());
             }
         }
         checkEnd(table, reads.stream().filter(read -> read.step() == Step.FINAL).toList());
@@ -66,6 +67,32 @@ final class Reads {
 
     private Timeline copy(Call read) {
         return copies.computeIfAbsent(read.reply().path("copy").asString(), _ -> new Timeline());
+    }
+
+    private void checkInfo(Call read) {
+        long version = read.version();
+        long known = history.known.before(read.startMicros());
+        report.check(Promise.LATEST, version >= known, () -> "Version " + known + " was known before " + read);
+        if (history.reaches(version)) {
+            Set<String> columns = read.reply()
+                    .path("columns")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .collect(Collectors.toSet());
+            long oldest = read.reply().path("oldest_version").asLong(1);
+            long lastGone = history.model.exists(oldest - 1) ? oldest - 1 : oldest - 2;
+            boolean right = history.model.exists(version)
+                    && columns.equals(Set.copyOf(history.model.file(version).columns()))
+                    && (lastGone <= 0 || refusals.expired(lastGone, read.endMicros()));
+            report.check(Promise.LATEST, right, read::toString);
+        }
+    }
+
+    private void checkUploadEdits(Call read, long version) {
+        history.writes(version).stream()
+                .filter(write -> write.request() instanceof Request.Upload)
+                .forEach(write ->
+                        new UploadReport(new Replacement(history.model, write).merge()).checkList(read, write, report));
     }
 
     private void checkLookup(Call read, Lookup lookup) {
@@ -109,6 +136,7 @@ final class Reads {
                     ? version >= history.known.before(read.startMicros())
                     : version == scan.version();
             boolean exact = asked
+                    && history.model.exists(Math.max(0, version))
                     && expected.equals(Json.MAPPER.treeToValue(read.reply().path("digest"), Digest.class));
             report.check(
                     read.step() == Step.FINAL ? Promise.SAVED : Promise.EXACT_SCANS,
@@ -120,8 +148,8 @@ final class Reads {
     private void checkFailure(Call read) {
         if (read.code().equals("version_not_reached")
                 && read.request() instanceof Lookup lookup
-                && lookup.route() != Route.CLIENT) {
-            long reached = read.reply().at("/error/version").asLong(read.version());
+                && !lookup.route().throughLibrary()) {
+            long reached = read.reply().at("/error/version").asLong(lookup.route() == Route.RESP ? 0 : Long.MAX_VALUE);
             report.check(Promise.TOKENS, reached < lookup.minVersion(), read::toString);
         }
         long last = history.possible.at(read.endMicros());
@@ -129,19 +157,18 @@ final class Reads {
             return;
         }
         long first = history.known.before(read.startMicros());
-        if (read.request() instanceof Lookup lookup) {
-            first = Math.max(
-                    history.known.before(read.startMicros() - FRESH_MICROS), Math.min(first, lookup.minVersion()));
-        }
-        Long asked = switch (read.request()) {
-            case Scan scan -> scan.version();
-            case Request.Changes changes -> changes.after() + 1;
-            default -> null;
-        };
-        boolean wasDropped = asked != null && !history.model.exists(asked);
+        long micros = read.endMicros();
+        Long asked = read.request() instanceof Scan scan ? scan.version() : null;
+        boolean wasDropped = asked != null && asked >= history.firstVersion && !history.model.exists(asked);
         boolean justified = switch (read.code()) {
             case "table_not_found" -> refusals.missing(first, last) || wasDropped;
-            case "version_expired" -> wasDropped || refusals.expired(asked == null ? first : asked, read.endMicros());
+            case "version_expired" ->
+                switch (read.request()) {
+                    case Scan _ -> wasDropped || refusals.expired(asked == null ? first : asked, micros);
+                    case Request.Changes changes -> refusals.commitExpired(changes.after() + 2, micros);
+                    case Request.UploadEdits edits -> refusals.commitExpired(edits.version(), micros);
+                    default -> false;
+                };
             default -> false;
         };
         report.check(Promise.REFUSALS, justified, () -> "No cause up to version " + last + " for " + read);
@@ -153,6 +180,14 @@ final class Reads {
             report.check(Promise.SAVED, false, () -> "Table " + table + " could not be exported at the end");
         }
         long latest = history.known.at(Long.MAX_VALUE);
+        finals.stream()
+                .filter(read -> read.request() instanceof Request.Info && history.reaches(latest))
+                .reduce((_, later) -> later)
+                .ifPresent(read -> report.check(
+                        Promise.LATEST,
+                        read.reply().path("rows").asLong(-1)
+                                == history.model.digest(latest).rows(),
+                        () -> "The count of rows never became right: " + read));
         finals.stream()
                 .filter(read -> read.request() instanceof Lookup)
                 .collect(Collectors.toMap(Call::node, read -> read, (_, later) -> later))

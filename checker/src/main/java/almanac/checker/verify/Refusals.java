@@ -39,7 +39,7 @@ final class Refusals {
     private boolean justified(Write write, long first, long last) {
         Request request = write.request();
         Long declared = write.options().base();
-        long base = declared == null ? first : declared;
+        long base = declared != null ? declared : Math.max(first, write.openedBase());
         return switch (write.code()) {
             case "table_not_found" ->
                 missing(first, last) || request instanceof Request.Restore restore && !model.exists(restore.version());
@@ -48,7 +48,25 @@ final class Refusals {
             case "conflict" ->
                 !(request instanceof Edits)
                         && (model.erasBetween(base, last) > 0
-                                || last > base && (write.options().refusesEdits() || !model.exists(base)));
+                                || last > base && (write.options().refusesEdits() || !model.exists(base))
+                                || dropsEditedColumn(write, base, last));
+            case "schema_mismatch" ->
+                request instanceof Request.Upload upload
+                        && !upload.allowSchemaChange()
+                        && any(
+                                Math.min(base, first),
+                                last,
+                                version -> model.exists(version)
+                                        && model.file(version).wide()
+                                                != upload.file().wide());
+            case "unknown_column" ->
+                write.editsExtraColumn()
+                        && any(first, last, version -> !model.file(version).wide());
+            case "table_exists" ->
+                request instanceof Request.Create
+                        && any(first, last, version -> model.file(version).wide());
+            case Write.ABORTED ->
+                request instanceof Request.Upload upload && upload.intent() == Intent.ABORT_AFTER_COMMIT;
             case "version_expired" ->
                 request instanceof Request.Restore restore
                                 && (expired(restore.version(), write.endMicros()) || !model.exists(restore.version()))
@@ -59,13 +77,28 @@ final class Refusals {
         };
     }
 
+    /** Unless it was declared or told, the base is any version that the opening may have met. */
+    private boolean dropsEditedColumn(Write write, long leastBase, long last) {
+        boolean fixed = write.options().base() != null || write.openedBase() >= 0;
+        return any(
+                leastBase,
+                fixed ? leastBase : last,
+                base -> any(base, last, before -> new Merge(model, write.request(), base, before).dropsEditedColumn()));
+    }
+
     boolean missing(long first, long last) {
         return any(first, last, version -> !model.exists(version));
     }
 
+    /** Whether a version's rows may be gone: it was followed long ago, or by too many uploads. */
     boolean expired(long version, long micros) {
-        return history.possible.at(micros - historyMicros) > version
-                || model.erasBetween(version, history.possible.at(micros)) > UPLOADS_KEPT;
+        return commitExpired(version + 1, micros)
+                || model.uploadsBetween(version, history.possible.at(micros)) > UPLOADS_KEPT;
+    }
+
+    /** A commit stays for the whole time, however many uploads follow it. */
+    boolean commitExpired(long version, long micros) {
+        return history.possible.at(micros - historyMicros) >= version;
     }
 
     private boolean patchesNothing(Edits batch, long first, long last) {

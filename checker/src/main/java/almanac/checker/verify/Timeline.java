@@ -23,6 +23,15 @@ final class Timeline {
         return Objects.requireNonNull(versions.floorEntry(micros)).getValue();
     }
 
+    /** When it first was at this version or later, or the end of time. */
+    long reached(long version) {
+        return versions.entrySet().stream()
+                .filter(entry -> entry.getValue() >= version)
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+    }
+
     long before(long micros) {
         return at(micros - 1);
     }

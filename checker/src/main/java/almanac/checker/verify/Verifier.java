@@ -3,23 +3,53 @@ package almanac.checker.verify;
 import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Fault;
+import almanac.checker.record.Entry.Recovered;
 import almanac.checker.record.Entry.Recovery;
+import almanac.checker.verify.Backup.Start;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Checks a record against every promise. Tables promise nothing about each other, so each is checked alone. */
+/**
+ * Checks a record against every promise. Outside a backup, tables promise nothing about each other, so each is checked
+ * alone, from one recovery to the next.
+ */
 public final class Verifier {
-    private Verifier() {}
+    private final Report report = new Report();
+    private final long historySeconds;
+    private final Map<String, Table> tables = new HashMap<>();
+
+    /** A table as one cluster left it. */
+    private record Table(History history, Map<String, Write> writes) {}
+
+    private Verifier(long historySeconds) {
+        this.historySeconds = historySeconds;
+    }
 
     public static Report verify(List<? extends Entry> record) {
-        Report report = new Report();
-        long historySeconds = only(Entry.Run.class, record).getFirst().historySeconds();
+        Verifier verifier =
+                new Verifier(only(Entry.Run.class, record).getFirst().historySeconds());
+        Report report = verifier.report;
         List<Call> calls = only(Call.class, record);
-        calls.stream()
-                .collect(Collectors.groupingBy(Call::table, TreeMap::new, Collectors.toList()))
-                .forEach((table, own) -> verifyTable(table, own, historySeconds, report));
+        List<Recovered> recoveries = only(Recovered.class, record);
+        for (int life = 0; life <= recoveries.size(); life++) {
+            Recovered origin = life == 0 ? null : recoveries.get(life - 1);
+            long from = origin == null ? Long.MIN_VALUE : origin.lostMicros();
+            long until = life == recoveries.size()
+                    ? Long.MAX_VALUE
+                    : recoveries.get(life).lostMicros();
+            verifier.verifyCluster(
+                    origin,
+                    calls.stream()
+                            .filter(call -> call.startMicros() >= from && call.startMicros() < until)
+                            .toList());
+        }
         for (Call call : calls) {
             if (call.status() >= 500 || call.status() == 429) {
                 report.saw("replies: " + call.status() + " " + call.code());
@@ -31,9 +61,28 @@ public final class Verifier {
         return report;
     }
 
-    private static void verifyTable(String table, List<Call> calls, long historySeconds, Report report) {
-        List<Call> reads = calls.stream().filter(call -> call.key().isEmpty()).toList();
-        List<Write> writes = calls.stream()
+    private void verifyCluster(@Nullable Recovered origin, List<Call> calls) {
+        Backup backup = origin == null ? null : new Backup(origin, calls, report);
+        calls.stream()
+                .collect(Collectors.groupingBy(Call::table, TreeMap::new, Collectors.toList()))
+                .forEach((name, own) -> {
+                    List<Write> writes = writes(own);
+                    Table lost = tables.remove(name);
+                    Optional<Start> start = backup == null
+                            ? Optional.of(new Start(new Model(), 0, writes, List.of()))
+                            : Optional.ofNullable(lost)
+                                    .flatMap(table -> backup.start(table.history(), table.writes(), own, writes));
+                    start.ifPresentOrElse(
+                            found -> tables.put(name, verifyTable(name, own, found)),
+                            () -> report.remark("Table " + name + " could not be checked after " + origin + "."));
+                });
+        if (backup != null) {
+            backup.checkOneMoment();
+        }
+    }
+
+    private List<Write> writes(List<Call> calls) {
+        return calls.stream()
                 .filter(call -> !call.key().isEmpty())
                 .collect(Collectors.groupingBy(Call::key))
                 .values()
@@ -41,10 +90,24 @@ public final class Verifier {
                 .flatMap(attempts -> Write.of(attempts, report).stream())
                 .sorted(Comparator.comparingLong(Write::endMicros))
                 .toList();
-        History history = new History(table, writes, reads, report);
+    }
+
+    private Table verifyTable(String name, List<Call> calls, Start start) {
+        List<Call> reads = calls.stream().filter(call -> call.key().isEmpty()).toList();
+        History history = new History(name, start, reads, report);
         Refusals refusals = new Refusals(history, historySeconds);
-        writes.stream().filter(Write::refused).forEach(write -> refusals.check(write, report));
-        new Reads(history, refusals, report).check(table, calls);
+        for (Write write : start.writes()) {
+            if (write.refused()) {
+                refusals.check(write, report);
+            } else if (write.dryRun() && history.reaches(write.version())) {
+                new Replacement(history.model, write).checkDryRun(report);
+            }
+        }
+        new Reads(history, refusals, report).check(name, calls);
+        return new Table(
+                history,
+                Stream.concat(start.kept().stream(), start.writes().stream())
+                        .collect(Collectors.toMap(Write::name, write -> write)));
     }
 
     private static <T> List<T> only(Class<T> type, List<? extends Entry> record) {

@@ -1,13 +1,19 @@
 package almanac.checker.verify;
 
+import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Json;
 import almanac.checker.record.Request;
+import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -17,9 +23,22 @@ import tools.jackson.databind.node.MissingNode;
  * @param startMicros when its first attempt was sent
  * @param endMicros when its outcome was first heard
  * @param result the reply of a success, or the error of a refusal
+ * @param openedBase the base that its opening was answered with, or -1
  * @param openedMicros by when its base, if it has one, was fixed
  */
-record Write(String name, Request request, long startMicros, long endMicros, long openedMicros, JsonNode result) {
+record Write(
+        String name,
+        Request request,
+        long startMicros,
+        long endMicros,
+        long openedBase,
+        long openedMicros,
+        JsonNode result) {
+    static final String ABORTED = "aborted";
+
+    /** How long a node waits for the rest of a file that it has refused. */
+    private static final long REST_OF_FILE_MICROS = 2_000_000;
+
     long version() {
         return result.path("version").asLong(-1);
     }
@@ -34,6 +53,22 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
 
     long base() {
         return result.path("base").asLong(-1);
+    }
+
+    long count(String field) {
+        return result.path(field).asLong(-1);
+    }
+
+    boolean dryRun() {
+        return request instanceof Request.Upload upload && upload.intent() == Intent.DRY_RUN;
+    }
+
+    Stream<Edit> edits() {
+        return request instanceof Request.Edits batch ? batch.edits().stream() : Stream.empty();
+    }
+
+    boolean editsExtraColumn() {
+        return edits().anyMatch(edit -> edit.row() != null && edit.row().containsKey(DataFile.EXTRA_COLUMN));
     }
 
     Options options() {
@@ -58,14 +93,9 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
         Write write = null;
         for (Call call : calls.stream().filter(Call::settled).toList()) {
             if (call.step() == Step.REUSE) {
-                Write earlier = write;
-                report.check(
-                        Promise.KEY_REUSE,
-                        call.code().equals("idempotency_key_reused")
-                                || earlier != null
-                                        && earlier.refusedUnread(calls)
-                                        && earlier.code().equals(call.code()),
-                        () -> call + " after " + earlier);
+                checkReuse(call, write, calls, report);
+            } else if (call.step() == Step.CUT && call.status() == 200) {
+                report.check(Promise.REFUSALS, false, () -> "Half a file was taken for a whole one: " + call);
             } else if (call.step() == Step.OPEN && call.status() == 200) {
                 Call earlier = opened;
                 if (earlier == null) {
@@ -76,8 +106,16 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
                 }
             } else if (!outcome(call).isMissingNode()) {
                 long openedMicros = Math.min(goAheadMicros, (opened == null ? call : opened).endMicros());
+                long openedBase =
+                        opened == null ? -1 : opened.reply().path("base").asLong();
                 Write told = new Write(
-                        name, first.request(), first.startMicros(), call.endMicros(), openedMicros, outcome(call));
+                        name,
+                        first.request(),
+                        first.startMicros(),
+                        call.endMicros(),
+                        openedBase,
+                        openedMicros,
+                        outcome(call));
                 Write earlier = write;
                 if (earlier == null) {
                     write = told;
@@ -102,26 +140,55 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
         if (calls.stream().anyMatch(call -> !call.settled())) {
             report.saw("writes with an attempt left open");
         }
-        if (outcome != null && intent != Intent.COMMIT && !outcome.refused()) {
-            report.check(Promise.REFUSALS, intent == Intent.DRY_RUN, () -> "Should have been refused: " + outcome);
+        for (Call abort : calls.stream()
+                .filter(call -> call.step() == Step.ABORT && call.settled())
+                .toList()) {
+            boolean honest = abort.status() == 200
+                    ? outcome == null || outcome.refused()
+                    : intent == Intent.GIVE_UP
+                            || outcome != null && !outcome.code().equals(ABORTED);
+            report.check(Promise.ONE_OUTCOME, honest, () -> abort + " but " + outcome);
+        }
+        if (outcome != null && !outcome.refused() && (intent == Intent.BROKEN_FILE || intent == Intent.GIVE_UP)) {
+            report.check(Promise.REFUSALS, false, () -> "Should have been refused: " + outcome);
             return Optional.empty();
         }
         return Optional.ofNullable(outcome);
     }
 
-    /** An upload that was refused, and whose file broke off or took over 2 s more, may have bound only its options. */
-    private boolean refusedUnread(List<Call> calls) {
-        return request instanceof Request.Upload
-                && refused()
+    /**
+     * A refusal stands for any file only if the rest of the first one kept a node waiting for 2 s. An attempt that ended
+     * sooner, answered or cut short, can't have done that.
+     */
+    private static void checkReuse(Call reuse, @Nullable Write first, List<Call> calls, Report report) {
+        boolean excepted = first != null
+                && first.request() instanceof Request.Upload
+                && first.refused()
+                && first.code().equals(reuse.code())
                 && calls.stream()
-                        .anyMatch(call -> call.startMicros() < endMicros
-                                && (call.status() == 0
-                                        || call.step() == Step.CUT
-                                        || call.endMicros() - call.startMicros() > 2_000_000));
+                        .anyMatch(call -> call.startMicros() < first.endMicros()
+                                && call.endMicros() - call.startMicros() >= REST_OF_FILE_MICROS);
+        if (excepted) {
+            report.saw("keys that stood for a slow upload's options alone");
+        }
+        report.check(
+                Promise.KEY_REUSE,
+                excepted || reuse.code().equals("idempotency_key_reused"),
+                () -> reuse + " after " + first);
     }
 
-    private boolean agreesWith(Write other) {
-        return code().equals(other.code()) && (refused() || version() == other.version() && base() == other.base());
+    boolean agreesWith(Write other) {
+        return code().equals(other.code())
+                && (refused()
+                        || Stream.of(
+                                        "version",
+                                        "base",
+                                        "upload",
+                                        "rows",
+                                        "rebased_edits",
+                                        "kept_edits",
+                                        "overwritten_edits")
+                                .allMatch(field -> result.path(field).equals(other.result.path(field))));
     }
 
     /** What a settled call says of the outcome, or a missing node. */
@@ -132,11 +199,13 @@ record Write(String name, Request request, long startMicros, long endMicros, lon
             case WRITE -> call.status() == 200 ? reply : reply.path("error");
             case OPEN -> reply.path("error");
             // That an upload has ended doesn't say how. The poll that follows does.
-            case PART, ACCEPT -> call.code().equals("upload_closed") ? nothing : reply.path("error");
+            case CUT, PART, ACCEPT -> call.code().equals("upload_closed") ? nothing : reply.path("error");
             case POLL ->
-                reply.hasNonNull("result")
-                        ? reply.path("result")
-                        : reply.hasNonNull("error") ? reply.path("error") : nothing;
+                reply.path("state").asString("").equals(ABORTED)
+                        ? Json.MAPPER.valueToTree(Map.of("code", ABORTED))
+                        : reply.hasNonNull("result")
+                                ? reply.path("result")
+                                : reply.hasNonNull("error") ? reply.path("error") : nothing;
             default -> nothing;
         };
     }

@@ -1,11 +1,14 @@
 package almanac.checker.workload;
 
 import almanac.checker.record.Json;
+import almanac.client.Authorities;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code cluster.json} and the {@code admin.token} beside it say. */
@@ -31,6 +34,16 @@ public record Cluster(Path file, List<Node> nodes, String adminToken, JsonNode s
 
     public List<Node> withRole(String role) {
         return nodes.stream().filter(node -> node.roles().contains(role)).toList();
+    }
+
+    /** Trusts the cluster's CA, if it has one. */
+    public SSLContext tls() {
+        Path authority = file.resolveSibling(settings.path("tls_ca").asString("tls/ca.pem"));
+        try {
+            return Files.exists(authority) ? Authorities.in(authority) : SSLContext.getDefault();
+        } catch (IOException | NoSuchAlgorithmException e) {
+            throw new IllegalStateException("Can't trust " + authority, e);
+        }
     }
 
     public long historySeconds() {

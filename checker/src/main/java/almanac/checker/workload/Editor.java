@@ -42,10 +42,9 @@ final class Editor {
         String key = anyKey(random);
         switch (random.nextInt(12)) {
             case 0 -> writes.write(random, batch(random, key));
-            case 1 -> writes.write(random, bulk(random));
+            case 1 -> writes.write(random, session.profile.reshapes() ? batch(random, key) : bulk(random));
             case 2 -> writes.write(random, new Edits(List.of(edit(random, "put", key)), null, true));
             case 3, 4 -> readAndEdit(random, key);
-            case 5 -> writes.putThroughLibrary(random, key, Map.of("a", "e" + session.unique()));
             default -> writes.write(random, Edits.of(anyEdit(random, key)));
         }
     }
@@ -89,6 +88,9 @@ final class Editor {
         Map<String, String> row = new HashMap<>();
         for (int i = 0; i < 2; i++) {
             row.put(Session.pick(random, List.of("a", "b", "c")), "e" + session.unique());
+        }
+        if (session.profile.reshapes() && random.nextInt(25) == 0) {
+            row.put(DataFile.EXTRA_COLUMN, "e" + session.unique());
         }
         return new Edit(op, key, row);
     }

@@ -2,6 +2,7 @@ package almanac.checker.workload;
 
 import almanac.checker.record.Json;
 import almanac.client.AlmanacClientException;
+import almanac.client.RefusedException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,14 +17,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Single attempts at HTTP requests. Unlike the client library, it never picks a node or retries. */
 public final class Http implements AutoCloseable {
-    private final HttpClient client =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client;
+    final SSLContext tls;
     final String token;
 
     /** A reply, with status 0 if no whole one came. */
@@ -32,7 +34,9 @@ public final class Http implements AutoCloseable {
             return of(0, Map.of("failure", cause.toString()));
         }
 
-        static Reply thrown(int status, AlmanacClientException failure) {
+        /** Only the library's word that nothing was written settles a call. */
+        static Reply thrown(AlmanacClientException failure) {
+            int status = failure instanceof RefusedException ? failure.problem().status() : 0;
             return of(status, Map.of("error", Map.of("code", failure.code(), "message", failure.toString())));
         }
 
@@ -57,7 +61,12 @@ public final class Http implements AutoCloseable {
         }
     }
 
-    public Http(String token) {
+    public Http(Cluster cluster, String token) {
+        tls = cluster.tls();
+        client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(tls)
+                .build();
         this.token = token;
     }
 

@@ -7,15 +7,18 @@ import java.util.List;
  *
  * @param fileSpan how many keys its files range over
  * @param drops whether it is also dropped and made again
+ * @param reshapes whether its uploads add and remove a column
  * @param moves whether its number of copies changes
  */
-record Profile(String table, int editMillis, int uploadMillis, int fileSpan, boolean drops, boolean moves) {
+record Profile(
+        String table, int editMillis, int uploadMillis, int fileSpan, boolean drops, boolean reshapes, boolean moves) {
     static final List<Profile> ALL = List.of(
-            new Profile("hot", 25, 25_000, 30_000, false, false),
-            new Profile("small", 80, 1500, 200, false, false),
-            new Profile("large", 80, 6000, 150_000, false, true),
-            new Profile("dropped", 100, 2000, 5000, true, true),
-            new Profile("quiet", 200_000, 600_000, 20_000, false, false));
+            new Profile("hot", 25, 25_000, 30_000, false, false, false),
+            new Profile("small", 80, 1500, 200, false, false, false),
+            new Profile("large", 80, 6000, 150_000, false, false, true),
+            new Profile("dropped", 100, 2000, 5000, true, false, true),
+            new Profile("reshaped", 100, 1200, 300, false, true, false),
+            new Profile("quiet", 200_000, 600_000, 60_000, false, false, false));
 
     /** Whether its files are large enough to be staged, and come often enough to aim a fault at. */
     boolean stages() {

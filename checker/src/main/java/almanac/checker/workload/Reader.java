@@ -12,11 +12,6 @@ import almanac.checker.record.Request.Scan;
 import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http.Message;
 import almanac.checker.workload.Http.Reply;
-import almanac.client.AlmanacClientException;
-import almanac.client.Lookups;
-import almanac.client.Query;
-import almanac.client.Rows;
-import almanac.client.TableName;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,23 +19,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a table in every way that the API offers. */
 final class Reader {
-    static final String CLIENT = "client";
-
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(20);
 
     private final Session session;
-    private final Lookups client;
-    private volatile long followedVersion;
+    private final Library library;
 
-    Reader(Session session, Lookups client) {
+    Reader(Session session, Library library) {
         this.session = session;
-        this.client = client;
+        this.library = library;
     }
 
     void lookup(RandomGenerator random) {
@@ -55,7 +46,7 @@ final class Reader {
             default -> 0;
         };
         Node node = route == Route.RESP || random.nextBoolean()
-                ? Session.pick(random, session.cluster.withRole("serve"))
+                ? Session.pick(random, session.cluster().withRole("serve"))
                 : session.anyNode(random);
         lookup(node, Step.READ, new Lookup(keys, minVersion, route));
     }
@@ -69,13 +60,10 @@ final class Reader {
             case KEYS ->
                 session.http.send(node, Message.of("POST", session.path() + "/lookup", body(lookup)), LOOKUP_TIMEOUT);
             case TABLES -> amongTables(node, lookup);
-            case RESP -> Resp.lookup(node, session.http.token, name().toString(), lookup);
-            case CLIENT -> throughClient(lookup);
+            case RESP -> Resp.lookup(node, session.http, session.tenant + "/" + session.profile.table(), lookup);
+            case CLIENT_HTTP -> library.lookupOverHttp(lookup);
+            case CLIENT_RESP -> library.lookupOverResp(lookup);
         });
-    }
-
-    private TableName name() {
-        return new TableName(session.tenant, session.profile.table());
     }
 
     private static Map<String, Object> body(Lookup lookup) {
@@ -95,24 +83,15 @@ final class Reader {
                 result.has("error") ? Resp.status(result.at("/error/code").asString("")) : 200, result);
     }
 
-    /** The client promises to read forward across copies, so it is recorded as if it were one. */
-    private Reply throughClient(Lookup lookup) {
-        try {
-            Rows rows = client.get(new Query(name(), lookup.keys(), lookup.minVersion()));
-            List<?> found = IntStream.range(0, rows.size())
-                    .mapToObj(index -> rows.row(index).orElse(null))
-                    .toList();
-            return Reply.of(
-                    200, Map.of("version", rows.version(), "stale", rows.stale(), "copy", CLIENT, "rows", found));
-        } catch (AlmanacClientException e) {
-            return Reply.thrown(Resp.status(e.code()), e);
-        }
-    }
-
     void scan(RandomGenerator random) {
         Long version = random.nextBoolean() ? null : Math.max(1, session.newestVersion() - random.nextInt(300));
         boolean paged = version == null && !session.profile.stages() && random.nextBoolean();
-        scan(session.anyNode(random), Step.READ, new Scan(version, paged));
+        Scan scan = new Scan(version, paged);
+        if (!paged && random.nextInt(4) == 0) {
+            session.call(session.anyNode(random), "", Step.READ, scan, _ -> library.export(version));
+        } else {
+            scan(session.anyNode(random), Step.READ, scan);
+        }
     }
 
     Call scan(Node node, Step step, Scan scan) {
@@ -126,13 +105,17 @@ final class Reader {
                 _ -> scan.paged() ? pages(node) : session.http.send(node, export, SCAN_TIMEOUT, Reader::exported));
     }
 
-    /** The workload's cells need no quotes, so a line splits at its commas. */
     private static Reply exported(HttpResponse<String> response) {
         if (response.statusCode() != 200) {
             return Http.json(response);
         }
+        return exported(response.headers().firstValueAsLong("Almanac-Version").orElse(-1), response.body());
+    }
+
+    /** The workload's cells need no quotes, so a line splits at its commas. */
+    static Reply exported(long version, String csv) {
         Digest digest = Digest.EMPTY;
-        List<String> lines = response.body().lines().toList();
+        List<String> lines = csv.lines().toList();
         for (int line = 1; line < lines.size(); line++) {
             String[] header = lines.getFirst().split(",");
             String[] cells = lines.get(line).split(",", -1);
@@ -142,27 +125,24 @@ final class Reader {
             }
             digest = digest.plus(row);
         }
-        long version = response.headers().firstValueAsLong("Almanac-Version").orElse(-1);
         return Reply.of(200, Map.of("version", version, "digest", digest));
     }
 
     private Reply pages(Node node) {
+        List<JsonNode> pages = new ArrayList<>();
+        Reply last = Listings.pages(session, node, "/rows?limit=1000", Integer.MAX_VALUE, pages);
+        if (last.status() != 200) {
+            return last;
+        }
         Digest digest = Digest.EMPTY;
-        String cursor = "";
-        while (true) {
-            Reply page = session.http.send(
-                    node, Message.of("GET", session.path() + "/rows?limit=1000" + cursor), SCAN_TIMEOUT);
-            if (page.status() != 200) {
-                return cursor.isEmpty() ? page : Reply.of(0, Map.of("failure", page.json()));
-            }
-            for (JsonNode row : page.json().path("rows")) {
+        for (JsonNode page : pages) {
+            for (JsonNode row : page.path("rows")) {
                 digest = digest.plus(Json.row(row));
             }
-            if (!page.json().hasNonNull("next_cursor")) {
-                return Reply.of(200, Map.of("version", page.json().path("version"), "digest", digest));
-            }
-            cursor = "&cursor=" + Session.encode(page.json().path("next_cursor").asString());
         }
+        boolean oneVersion =
+                pages.stream().map(page -> page.path("version")).distinct().count() == 1;
+        return Reply.of(200, Map.of("version", oneVersion ? last.json().path("version") : -1, "digest", digest));
     }
 
     void trespass(RandomGenerator random, String revokedToken) {
@@ -174,20 +154,5 @@ final class Reader {
     Call info(RandomGenerator random, Step step) {
         Message message = Message.of("GET", session.path());
         return session.call(session.anyNode(random), "", step, new Request.Info(), message, LOOKUP_TIMEOUT);
-    }
-
-    /** Reads the next page of changes. They show in which order the edits of one version were applied. */
-    Call follow(RandomGenerator random) {
-        long after = followedVersion;
-        Message message = Message.of("GET", session.path() + "/changes?limit=1000&after=" + after);
-        Call page = session.call(
-                session.anyNode(random), "", Step.READ, new Request.Changes(after), message, Duration.ofSeconds(10));
-        if (page.status() == 200) {
-            followedVersion = Math.max(after, page.version());
-        } else if (page.status() == 410) {
-            followedVersion =
-                    info(random, Step.READ).reply().path("oldest_version").asLong(after);
-        }
-        return page;
     }
 }

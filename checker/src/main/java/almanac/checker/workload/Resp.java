@@ -26,13 +26,14 @@ final class Resp {
 
     private Resp() {}
 
-    static Reply lookup(Cluster.Node node, String token, String table, Lookup lookup) {
+    static Reply lookup(Cluster.Node node, Http http, String table, Lookup lookup) {
         List<String> words = new ArrayList<>(List.of("LOOKUP", table, Long.toString(lookup.minVersion())));
         words.addAll(lookup.keys());
-        try (Socket socket = new Socket()) {
+        boolean encrypted = node.url().getScheme().equals("https");
+        try (Socket socket = encrypted ? http.tls.getSocketFactory().createSocket() : new Socket()) {
             socket.connect(new InetSocketAddress(node.url().getHost(), node.respPort()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
-            socket.getOutputStream().write((command(List.of("AUTH", token)) + command(words)).getBytes(UTF_8));
+            socket.getOutputStream().write((command(List.of("AUTH", http.token)) + command(words)).getBytes(UTF_8));
             DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
             JsonNode greeting = read(input);
             return reply(greeting.has("error") ? greeting : read(input));
@@ -44,10 +45,12 @@ final class Resp {
     /** The status that HTTP gives for an error's code, as far as the checks tell them apart. */
     static int status(String code) {
         return switch (code) {
+            case "unavailable", "version_not_reached" -> 503;
+            case "too_many_requests" -> 429;
+            case "internal" -> 500;
             case "table_not_found" -> 404;
             case "unauthorized" -> 401;
-            case "forbidden" -> 403;
-            default -> 503;
+            default -> 400;
         };
     }
 

@@ -17,11 +17,12 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** What all clients of one table share: the way to the cluster, the record, and the newest version that they know. */
 final class Session {
-    final Cluster cluster;
+    private final Supplier<Cluster> cluster;
     final Http http;
     final Recorder recorder;
     final String tenant;
@@ -29,12 +30,16 @@ final class Session {
     private final AtomicLong newestVersion = new AtomicLong();
     private final AtomicLong serial = new AtomicLong();
 
-    Session(Cluster cluster, Http http, Recorder recorder, String tenant, Profile profile) {
+    Session(Supplier<Cluster> cluster, Http http, Recorder recorder, String tenant, Profile profile) {
         this.cluster = cluster;
         this.http = http;
         this.recorder = recorder;
         this.tenant = tenant;
         this.profile = profile;
+    }
+
+    Cluster cluster() {
+        return cluster.get();
     }
 
     String path() {
@@ -59,7 +64,7 @@ final class Session {
     }
 
     Node anyNode(RandomGenerator random) {
-        return pick(random, cluster.nodes());
+        return pick(random, cluster().nodes());
     }
 
     static <T> T pick(RandomGenerator random, List<T> choices) {

@@ -31,10 +31,12 @@ final class Uploader {
 
     private final Session session;
     private final Writes writes;
+    private final Listings listings;
     private final Runnable committing;
 
     /** @param committing told when a large upload is about to be staged and committed */
-    Uploader(Session session, Writes writes, Runnable committing) {
+    Uploader(Session session, Writes writes, Listings listings, Runnable committing) {
+        this.listings = listings;
         this.session = session;
         this.writes = writes;
         this.committing = session.profile.stages() ? committing : () -> {};
@@ -42,7 +44,7 @@ final class Uploader {
 
     void fill(RandomGenerator random) {
         writes.write(random, new Request.Create());
-        writes.write(random, new Upload(file(random), Options.NONE, false, Intent.COMMIT));
+        writes.write(random, new Upload(file(random), Options.NONE, false, true, Intent.COMMIT));
     }
 
     void change(RandomGenerator random) {
@@ -54,19 +56,28 @@ final class Uploader {
                 return;
             }
         }
-        switch (random.nextInt(14)) {
+        switch (random.nextInt(15)) {
             case 0, 1 -> writes.write(random, new Request.Restore(earlierVersion(random, 60), options(random)));
             case 2 -> writes.write(random, upload(random, random.nextBoolean() ? Intent.DRY_RUN : Intent.BROKEN_FILE));
-            case 3 -> cutShort(random, upload(random, random.nextBoolean() ? Intent.COMMIT : Intent.GIVE_UP));
+            case 3, 8 -> cutShort(random, upload(random, random.nextInt(4) > 0 ? Intent.COMMIT : Intent.GIVE_UP));
             case 4, 5, 6, 7 ->
-                perhapsUndo(
+                followUp(
                         random,
                         writes.write(random, upload(random, Intent.COMMIT)).reply());
-            default -> inParts(random, upload(random, random.nextInt(8) == 0 ? Intent.GIVE_UP : Intent.COMMIT));
+            case 9 ->
+                inParts(random, upload(random, random.nextBoolean() ? Intent.GIVE_UP : Intent.ABORT_AFTER_COMMIT));
+            default -> inParts(random, upload(random, Intent.COMMIT));
         }
     }
 
-    private void perhapsUndo(RandomGenerator random, JsonNode result) {
+    private void followUp(RandomGenerator random, JsonNode result) {
+        if (result.has("version") && random.nextBoolean()) {
+            listings.uploadEdits(
+                    random,
+                    new Request.UploadEdits(
+                            result.path("upload").asString(),
+                            result.path("version").asLong()));
+        }
         if (result.has("version") && !result.path("created").asBoolean() && random.nextInt(4) == 0) {
             Session.pause(random.nextInt(1000));
             long version = result.path("version").asLong();
@@ -85,6 +96,7 @@ final class Uploader {
                 upload.file().csv(1, 1));
         if (upload.intent() == Intent.COMMIT) {
             writes.write(random, key, upload);
+            writes.repeat(random, key, upload, true);
         }
     }
 
@@ -151,12 +163,12 @@ final class Uploader {
         if (upload.intent() == Intent.GIVE_UP) {
             writes.settle(random, key, Step.ABORT, upload, Message.of("DELETE", path));
         } else {
-            perhapsUndo(random, commit(random, key, upload, path, parts));
+            followUp(random, commit(random, key, upload, path, parts));
         }
     }
 
     private JsonNode commit(RandomGenerator random, String key, Upload upload, String path, int parts) {
-        boolean waits = random.nextBoolean();
+        boolean waits = upload.intent() == Intent.COMMIT && random.nextBoolean();
         Message commit = Message.of("POST", path + "/commit" + (waits ? "" : "?wait=false"), Map.of("parts", parts))
                 .with("Idempotency-Key", key + "-commit");
         if (waits) {
@@ -167,6 +179,10 @@ final class Uploader {
             return writes.settle(random, key, Step.POLL, upload, Message.of("GET", path))
                     .reply()
                     .path("result");
+        }
+        if (upload.intent() == Intent.ABORT_AFTER_COMMIT) {
+            Session.pause(random.nextInt(1 + upload.file().span() / 200 + 20));
+            writes.settle(random, key, Step.ABORT, upload, Message.of("DELETE", path));
         }
         Call ended = Session.until(
                 poll -> poll.status() != 200
@@ -182,12 +198,15 @@ final class Uploader {
     }
 
     private Upload upload(RandomGenerator random, Intent intent) {
-        return new Upload(file(random), options(random), random.nextInt(8) == 0, intent);
+        boolean reshapes = session.profile.reshapes();
+        boolean overwrites = random.nextInt(reshapes ? 4 : 8) == 0;
+        return new Upload(file(random), options(random), overwrites, reshapes && random.nextInt(6) > 0, intent);
     }
 
     private DataFile file(RandomGenerator random) {
         int span = session.profile.fileSpan();
-        return new DataFile(session.unique(), random.nextInt(span / 2, span));
+        return new DataFile(
+                session.unique(), random.nextInt(span / 2, span), session.profile.reshapes() && random.nextBoolean());
     }
 
     private Options options(RandomGenerator random) {

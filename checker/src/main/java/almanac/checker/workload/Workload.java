@@ -11,6 +11,7 @@ import almanac.checker.record.Request.Route;
 import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http.Message;
 import almanac.client.Almanac;
+import almanac.client.ClientOptions;
 import almanac.client.Lookups;
 import almanac.client.Token;
 import java.net.URI;
@@ -19,23 +20,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Uses a few tables of a new tenant until it is told to finish. The seed fixes its choices, but not their timing. */
 public final class Workload implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
-
-    private final Cluster cluster;
+    private final Supplier<Cluster> cluster;
     private final Recorder recorder;
     private final Http http;
     private final String revokedToken;
@@ -44,27 +39,28 @@ public final class Workload implements AutoCloseable {
     private final SplittableRandom seeds;
     private final String tenant;
     private final List<Clients> tables = new ArrayList<>();
-    private final ExecutorService load = Executors.newVirtualThreadPerTaskExecutor();
-    private final List<Thread> schedules = new ArrayList<>();
-    private final CountDownLatch finishing = new CountDownLatch(1);
+    private volatile Schedule load = new Schedule();
+    private volatile boolean spareCopies;
     private final Semaphore commits = new Semaphore(0);
-    private final AtomicReference<@Nullable RuntimeException> crash = new AtomicReference<>();
 
-    private record Clients(Session session, Writes writes, Reader reader, Uploader uploader) {}
+    private record Clients(Session session, Writes writes, Reader reader, Listings listings, Uploader uploader) {}
 
-    public Workload(Cluster cluster, Recorder recorder, long seed) {
-        this.cluster = cluster;
+    /** @param current the cluster's nodes at any moment */
+    public Workload(Supplier<Cluster> current, Recorder recorder, long seed) {
+        this.cluster = current;
+        Cluster cluster = current.get();
+        ClientOptions options = ClientOptions.DEFAULT.withTls(cluster.tls());
         this.recorder = recorder;
         seeds = new SplittableRandom(seed);
         tenant = "check-" + recorder.nowMicros();
         List<URI> urls = cluster.nodes().stream().map(Node::url).toList();
-        Almanac admin = Almanac.connect(urls, cluster.adminToken());
+        Almanac admin = Almanac.connect(urls, cluster.adminToken(), options);
         admin.createTenant(tenant);
         Token revoked = admin.createToken(tenant, Token.Access.WRITE);
         admin.revokeToken(tenant, revoked.id());
         revokedToken = revoked.secret();
-        http = new Http(admin.createToken(tenant, Token.Access.WRITE).secret());
-        library = Almanac.connect(urls, http.token);
+        http = new Http(cluster, admin.createToken(tenant, Token.Access.WRITE).secret());
+        library = Almanac.connect(urls, http.token, options);
         client = library.openLookups();
         recorder.add(new Entry.Run(tenant, seed, cluster.historySeconds()));
     }
@@ -73,11 +69,48 @@ public final class Workload implements AutoCloseable {
     public void start() throws InterruptedException {
         for (Profile profile : Profile.ALL) {
             Session session = new Session(cluster, http, recorder, tenant, profile);
-            Writes writes = new Writes(session, library.table(tenant, profile.table()));
-            Uploader uploader = new Uploader(session, writes, commits::release);
-            tables.add(new Clients(session, writes, new Reader(session, client), uploader));
+            Library table = new Library(library.table(tenant, profile.table()), client);
+            Writes writes = new Writes(session, table);
+            Reader reader = new Reader(session, table);
+            Listings listings = new Listings(session, reader);
+            Uploader uploader = new Uploader(session, writes, listings, commits::release);
+            tables.add(new Clients(session, writes, reader, listings, uploader));
         }
         forEachTable((table, random) -> table.uploader().fill(random));
+        startLoad();
+    }
+
+    /** Notes the latest writes, for {@link #resume}. */
+    public void rememberWrites() {
+        tables.forEach(table -> table.writes().remember());
+    }
+
+    /** After {@link #finish} and a recovery: reads what the backup held, repeats the noted writes, and starts the load again. */
+    public void resume() throws InterruptedException {
+        forEachTable((table, random) -> {
+            Session session = table.session();
+            Reader reader = table.reader();
+            long token = session.newestVersion();
+            Lookup lookup = new Lookup(List.of(DataFile.key(0)), token, Route.KEYS);
+            Session.until(
+                    Call::settled,
+                    _ -> reader.scan(session.anyNode(random), Step.RECOVERED, new Request.Scan(null, false)));
+            Session.until(Call::settled, _ -> reader.lookup(session.anyNode(random), Step.READ, lookup));
+            Session.until(
+                    Call::settled,
+                    _ -> reader.scan(session.anyNode(random), Step.READ, new Request.Scan(token, false)));
+        });
+        forEachTable((table, random) -> table.writes().replay(random));
+        load = new Schedule();
+        startLoad();
+    }
+
+    /** Whether every table is to have at least two copies from now on. */
+    public void keepSpareCopies(boolean keep) {
+        spareCopies = keep;
+    }
+
+    private void startLoad() {
         for (Clients table : tables) {
             Profile profile = table.session().profile;
             Reader reader = table.reader();
@@ -86,11 +119,12 @@ public final class Workload implements AutoCloseable {
             every(300, 4, table.writes()::repeat);
             every(30, 32, reader::lookup);
             every(profile.stages() ? 10_000 : 4000, 1, reader::scan);
-            every(500, 1, reader::follow);
+            every(500, 1, table.listings()::follow);
+            every(4000, 1, table.listings()::commits);
             every(500, 2, random -> reader.info(random, Step.READ));
             every(2000, 1, random -> reader.trespass(random, revokedToken));
             if (profile.moves()) {
-                every(8000, 1, random -> setCopies(table.session(), random));
+                every(3000, 1, random -> setCopies(table.session(), random));
             }
         }
     }
@@ -103,16 +137,8 @@ public final class Workload implements AutoCloseable {
 
     /** Lets every write reach its outcome, then reads each table whole and through every serving node. */
     public void finish() throws InterruptedException {
-        finishing.countDown();
-        for (Thread schedule : schedules) {
-            schedule.join();
-        }
-        drain(load);
+        load.finish();
         forEachTable(this::readFinally);
-        RuntimeException failure = crash.get();
-        if (failure != null) {
-            throw new IllegalStateException("A client of the workload crashed", failure);
-        }
     }
 
     private void readFinally(Clients table, RandomGenerator random) {
@@ -121,12 +147,17 @@ public final class Workload implements AutoCloseable {
         table.writes().write(random, new Request.Create());
         long version = Session.until(Call::settled, _ -> reader.info(random, Step.FINAL))
                 .version();
-        Session.until(page -> page.version() >= version, _ -> reader.follow(random));
-        Session.until(
-                Call::settled, _ -> reader.scan(session.anyNode(random), Step.FINAL, new Request.Scan(null, false)));
+        Session.until(page -> page.version() >= version, _ -> table.listings().follow(random));
+        long rows = Session.until(
+                        Call::settled,
+                        _ -> reader.scan(session.anyNode(random), Step.FINAL, new Request.Scan(null, false)))
+                .reply()
+                .at("/digest/rows")
+                .asLong(-1);
+        Session.until(info -> info.reply().path("rows").asLong(-1) == rows, _ -> reader.info(random, Step.FINAL));
         Lookup lookup =
                 new Lookup(IntStream.range(0, 200).mapToObj(DataFile::key).toList(), version, Route.KEYS);
-        for (Node node : cluster.withRole("serve")) {
+        for (Node node : session.cluster().withRole("serve")) {
             Session.until(
                     call -> call.settled() && !call.reply().path("stale").asBoolean(false),
                     _ -> reader.lookup(node, Step.FINAL, lookup));
@@ -134,66 +165,31 @@ public final class Workload implements AutoCloseable {
     }
 
     private void setCopies(Session session, RandomGenerator random) {
-        int copies = 1 + random.nextInt(cluster.withRole("serve").size());
+        int copies = Math.max(
+                spareCopies ? 2 : 1,
+                1 + random.nextInt(session.cluster().withRole("serve").size()));
         Message message = Message.of("PATCH", session.path(), Map.of("copies", copies))
-                .with("Authorization", "Bearer " + cluster.adminToken());
+                .with("Authorization", "Bearer " + session.cluster().adminToken());
         session.call(
                 session.anyNode(random), "", Step.READ, new Request.Copies(copies), message, Duration.ofSeconds(3));
     }
 
-    /** Starts an action at random times, without waiting for earlier ones unless too many are under way. */
     private void every(int meanMillis, int atOnce, Consumer<RandomGenerator> action) {
-        SplittableRandom random = seeds.split();
-        Semaphore slots = new Semaphore(atOnce);
-        schedules.add(Thread.startVirtualThread(() -> {
-            try {
-                while (!finishing.await(random.nextInt(2 * meanMillis), TimeUnit.MILLISECONDS)) {
-                    SplittableRandom own = random.split();
-                    if (slots.tryAcquire()) {
-                        submit(load, () -> {
-                            action.accept(own);
-                            slots.release();
-                        });
-                    }
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        }));
+        load.every(seeds.split(), meanMillis, atOnce, action);
     }
 
     private void forEachTable(BiConsumer<Clients, RandomGenerator> action) throws InterruptedException {
-        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Schedule once = new Schedule();
         for (Clients table : tables) {
             SplittableRandom random = seeds.split();
-            submit(threads, () -> action.accept(table, random));
+            once.start(() -> action.accept(table, random));
         }
-        drain(threads);
-    }
-
-    private void submit(ExecutorService threads, Runnable action) {
-        threads.execute(() -> {
-            try {
-                action.run();
-            } catch (RuntimeException e) {
-                crash.compareAndSet(null, e);
-            }
-        });
-    }
-
-    /** What is still open after this long is left so in the record, where it counts as a violation. */
-    private static void drain(ExecutorService threads) throws InterruptedException {
-        threads.shutdown();
-        if (!threads.awaitTermination(PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
-            threads.shutdownNow();
-        }
-        threads.close();
+        once.finish();
     }
 
     @Override
     public void close() {
-        finishing.countDown();
-        load.shutdownNow();
+        load.abandon();
         client.close();
         http.close();
     }

@@ -10,19 +10,19 @@ import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
 import almanac.checker.workload.Http.Message;
-import almanac.checker.workload.Http.Reply;
-import almanac.client.AlmanacClientException;
-import almanac.client.RefusedException;
-import almanac.client.Table;
-import almanac.client.WriteOptions;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Sends a table's writes, each through random nodes under one key until it has an outcome, and some again later. */
 final class Writes {
@@ -30,13 +30,14 @@ final class Writes {
     private static final int REMEMBERED_OTHERS = 16;
 
     private final Session session;
-    private final Table library;
+    private final Library library;
+    private final Set<Sent> aroundBackup = ConcurrentHashMap.newKeySet();
     private final AtomicReferenceArray<Sent> edits = new AtomicReferenceArray<>(REMEMBERED_EDITS);
     private final AtomicReferenceArray<Sent> others = new AtomicReferenceArray<>(REMEMBERED_OTHERS);
 
     private record Sent(String key, Request request, long startMicros) {}
 
-    Writes(Session session, Table library) {
+    Writes(Session session, Library library) {
         this.library = library;
         this.session = session;
     }
@@ -45,37 +46,58 @@ final class Writes {
         return "w" + session.unique();
     }
 
+    /** Leaves some writes to the client library, whose later lookups must then see them. */
     Call write(RandomGenerator random, Request request) {
-        return write(random, newKey(), request);
+        String key = newKey();
+        if (random.nextInt(5) > 0 || !binds(request)) {
+            return write(random, key, request);
+        }
+        return Session.until(
+                Call::settled,
+                _ -> session.call(session.anyNode(random), key, Step.WRITE, request, _ -> library.write(key, request)));
+    }
+
+    private static boolean binds(Request request) {
+        return !(request instanceof Upload upload) || upload.intent() == Intent.COMMIT;
     }
 
     Call write(RandomGenerator random, String key, Request request) {
         long start = session.recorder.nowMicros();
         Call call = settle(random, key, Step.WRITE, request, message(request).with("Idempotency-Key", key));
-        boolean binding = !(request instanceof Upload upload) || upload.intent() == Intent.COMMIT;
-        if (call.settled() && binding) {
+        if (call.settled() && binds(request)) {
             AtomicReferenceArray<Sent> remembered = request instanceof Edits ? edits : others;
             remembered.set(random.nextInt(remembered.length()), new Sent(key, request, start));
         }
         return call;
     }
 
-    /** Leaves the retries to the client library, whose later lookups must then see the edit. */
-    void putThroughLibrary(RandomGenerator random, String rowKey, Map<String, String> row) {
-        String key = newKey();
-        Edits request = Edits.of(new Edit("put", rowKey, row));
-        Session.until(
-                Call::settled,
-                _ -> session.call(session.anyNode(random), key, Step.WRITE, request, _ -> {
-                    try {
-                        long version = library.put(rowKey, row, WriteOptions.DEFAULT.idempotencyKey(key))
-                                .version();
-                        return Reply.of(200, Map.of("version", version, "copy", Reader.CLIENT));
-                    } catch (AlmanacClientException e) {
-                        return Reply.thrown(
-                                e instanceof RefusedException ? e.problem().status() : 0, e);
-                    }
-                }));
+    /** Notes recent writes that name no version or ETag, and so can be made anew if a backup lacks them. */
+    void remember() {
+        for (AtomicReferenceArray<Sent> remembered : List.of(edits, others)) {
+            IntStream.range(0, remembered.length())
+                    .mapToObj(remembered::get)
+                    .filter(sent -> sent != null && isRecent(sent))
+                    .filter(sent -> sent.request() instanceof Edits batch && batch.ifMatch() == null
+                            || sent.request() instanceof Upload upload
+                                    && upload.options().base() == null)
+                    .sorted(Comparator.comparingLong(Sent::startMicros).reversed())
+                    .limit(remembered.length() / 8)
+                    .forEach(aroundBackup::add);
+        }
+    }
+
+    /** Sends the noted writes to a recovered cluster, and forgets the lost one's others. */
+    void replay(RandomGenerator random) {
+        for (AtomicReferenceArray<Sent> remembered : List.of(edits, others)) {
+            IntStream.range(0, remembered.length()).forEach(index -> remembered.set(index, null));
+        }
+        aroundBackup.forEach(sent -> write(random, sent.key(), sent.request()));
+        aroundBackup.clear();
+    }
+
+    private boolean isRecent(Sent sent) {
+        return session.recorder.nowMicros() - sent.startMicros()
+                < session.cluster().idempotencySeconds() * 1_000_000 / 2;
     }
 
     /** Some attempts are hasty, so that retries race with them. Some are patient, and hear what a node says on giving up. */
@@ -96,21 +118,24 @@ final class Writes {
     void repeat(RandomGenerator random) {
         AtomicReferenceArray<Sent> remembered = random.nextInt(session.profile.stages() ? 20 : 4) == 0 ? others : edits;
         Sent sent = remembered.get(random.nextInt(remembered.length()));
-        long limitMicros = session.cluster.idempotencySeconds() * 1_000_000 / 2;
-        if (sent == null || session.recorder.nowMicros() - sent.startMicros() > limitMicros) {
-            return;
+        if (sent != null && isRecent(sent)) {
+            repeat(random, sent.key(), sent.request(), random.nextInt(4) == 0);
         }
-        boolean reuse = random.nextInt(4) == 0;
-        Request request = reuse ? another(sent.request()) : sent.request();
-        Message message = message(request).with("Idempotency-Key", sent.key());
+    }
+
+    void repeat(RandomGenerator random, String key, Request first, boolean reuse) {
+        Request request = reuse ? another(first) : first;
+        Message message = message(request).with("Idempotency-Key", key);
         Step step = reuse ? Step.REUSE : Step.WRITE;
-        session.call(session.anyNode(random), sent.key(), step, request, message, Duration.ofSeconds(5));
+        session.call(session.anyNode(random), key, step, request, message, Duration.ofSeconds(5));
     }
 
     private Request another(Request request) {
         if (request instanceof Upload upload) {
-            DataFile file = new DataFile(session.unique(), upload.file().span());
-            return new Upload(file, upload.options(), upload.overwriteEdits(), Intent.COMMIT);
+            DataFile file = new DataFile(
+                    session.unique(), upload.file().span(), upload.file().wide());
+            return new Upload(
+                    file, upload.options(), upload.overwriteEdits(), upload.allowSchemaChange(), Intent.COMMIT);
         }
         return Edits.of(new Edit("put", DataFile.key(0), Map.of("a", "reused" + session.unique())));
     }
@@ -160,6 +185,9 @@ final class Writes {
         StringJoiner query = query(upload.options());
         if (upload.overwriteEdits()) {
             query.add("overwrite_edits=true");
+        }
+        if (upload.allowSchemaChange()) {
+            query.add("allow_schema_change=true");
         }
         if (upload.intent() == Intent.DRY_RUN) {
             query.add("dry_run=true");

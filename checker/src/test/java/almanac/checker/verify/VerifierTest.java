@@ -3,10 +3,9 @@ package almanac.checker.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.checker.record.DataFile;
+import almanac.checker.record.Digest;
 import almanac.checker.record.Entry;
-import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
-import almanac.checker.record.Json;
 import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
@@ -15,25 +14,13 @@ import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Route;
 import almanac.checker.record.Request.Upload;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each test goes on from a table whose one row was put at version 2, and doctors what a client hears next. */
-class VerifierTest {
-    private static final String KEY = DataFile.key(0);
-    private static final Upload EMPTY_FILE = new Upload(DataFile.NONE, Options.NONE, false, Intent.COMMIT);
-
-    private final List<Entry> record = new ArrayList<>(List.of(new Entry.Run("tenant", 1, 86_400)));
-    private long nowMicros;
-
-    @BeforeEach
-    void putOneRow() {
-        call("create", Step.WRITE, new Request.Create(), 200, "{'version':1}");
-        call("first", Step.WRITE, put("x"), 200, "{'version':2}");
-    }
+class VerifierTest extends DoctoredRecord {
+    private static final Upload OLD_BASE =
+            new Upload(DataFile.NONE, new Options(1L, null), false, false, Intent.COMMIT);
 
     @Test
     void anHonestRecordBreaksNothing() {
@@ -102,7 +89,7 @@ class VerifierTest {
 
     @Test
     void catchesAnUploadThatCommitsOverEditsThatItWasToRefuse() {
-        Upload upload = new Upload(DataFile.NONE, new Options(1L, null), false, Intent.COMMIT);
+        Upload upload = new Upload(DataFile.NONE, new Options(1L, null), false, false, Intent.COMMIT);
         call("upload", Step.WRITE, upload, 200, uploaded(3, 1, 1, 0));
         assertThat(broken()).containsExactly(Promise.UPLOAD_CONFLICTS);
     }
@@ -148,40 +135,128 @@ class VerifierTest {
         assertThat(broken()).containsExactly(Promise.EXACT_CHANGES);
     }
 
-    /** These records stop short of the final export, whose absence is no part of the test. */
-    private List<Promise> broken() {
-        return Verifier.verify(record).broken().stream()
-                .filter(promise -> promise != Promise.SAVED)
-                .toList();
+    @Test
+    void catchesAKeyThatAnUploadBoundAlthoughItWasCutShort() {
+        call("upload", Step.CUT, OLD_BASE, 0, "{}");
+        call("upload", Step.WRITE, OLD_BASE, 409, error("conflict"));
+        call("upload", Step.REUSE, OLD_BASE, 409, error("conflict"));
+        assertThat(broken()).containsExactly(Promise.KEY_REUSE);
     }
 
-    private static Edits put(String value) {
-        return Edits.of(new Edit("put", KEY, Map.of("a", value)));
+    @Test
+    void aRefusalMayStandForAnyFileIfTheFirstTookTwoSeconds() {
+        call("table", "upload", Step.WRITE, OLD_BASE, 409, error("conflict"), 2_000_000);
+        call("upload", Step.REUSE, OLD_BASE, 409, error("conflict"));
+        assertThat(broken()).isEmpty();
     }
 
-    private static String uploaded(long version, long base, int rebased, int kept) {
-        return "{'version':%d,'base':%d,'rows':0,'rebased_edits':%d,'kept_edits':%d,'overwritten_edits':0}"
-                .formatted(version, base, rebased, kept);
+    @Test
+    void catchesHalfAFileThatIsTakenForAWholeOne() {
+        call("upload", Step.CUT, new Upload(DataFile.NONE, Options.NONE, false, false, Intent.GIVE_UP), 200, "{}");
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
     }
 
-    private void lookup(long minVersion, long version, String value) {
-        String reply = "{'version':%d,'stale':false,'copy':'serve-1','rows':[{'k':'%s','a':'%s','b':'','c':''}]}"
-                .formatted(version, KEY, value);
-        call("", Step.READ, new Lookup(List.of(KEY), minVersion, Route.KEYS), 200, reply);
+    @Test
+    void catchesAnAbortedUploadThatCommits() {
+        call("upload", Step.ABORT, EMPTY_FILE, 200, "{'state':'aborted'}");
+        call("upload", Step.POLL, EMPTY_FILE, 200, "{'state':'committed','result':" + uploaded(3, 2, 0, 1) + "}");
+        assertThat(broken()).containsExactly(Promise.ONE_OUTCOME);
     }
 
-    private void call(String key, Step step, Request request, int status, String reply) {
-        nowMicros += 10;
-        Call call = new Call(
-                "table",
-                key,
-                step,
-                "serve-1",
-                nowMicros,
-                nowMicros + 5,
-                status,
-                request,
-                Json.MAPPER.readTree(reply.replace('\'', '"')));
-        record.add(Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(call), Entry.class));
+    @Test
+    void catchesALookupThatDeniesANewTable() {
+        call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 404, error("table_not_found"));
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
+    }
+
+    @Test
+    void catchesChangesThatExpireWithUploads() {
+        for (long version = 3; version < 9; version++) {
+            call("upload" + version, Step.WRITE, EMPTY_FILE, 200, uploaded(version, version - 1, 0, 1));
+        }
+        call("", Step.READ, new Request.Scan(2L, false), 410, error("version_expired"));
+        assertThat(broken()).isEmpty();
+        call("", Step.READ, new Request.Changes(1), 410, error("version_expired"));
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
+    }
+
+    @Test
+    void catchesAHistoryThatEndsEarly() {
+        String edit = "{'version':2,'kind':'edit','inserts':1,'deletes':0}";
+        String create = "{'version':1,'kind':'create','inserts':0,'deletes':0}";
+        call("", Step.READ, new Request.Commits(true), 200, "{'commits':[" + edit + "," + create + "]}");
+        assertThat(broken()).isEmpty();
+        call("", Step.READ, new Request.Commits(true), 200, "{'commits':[" + edit + "]}");
+        assertThat(broken()).containsExactly(Promise.EXACT_HISTORY);
+    }
+
+    @Test
+    void catchesAHistoryThatMiscounts() {
+        call(
+                "",
+                Step.READ,
+                new Request.Commits(false),
+                200,
+                "{'commits':[{'version':2,'kind':'edit','inserts':0,'deletes':1}]}");
+        assertThat(broken()).containsExactly(Promise.EXACT_HISTORY);
+    }
+
+    @Test
+    void catchesAListOfEditsWithTheWrongRow() {
+        call("upload", Step.WRITE, EMPTY_FILE, 200, uploaded(3, 2, 0, 1));
+        String list = "{'edits':[['kept','" + KEY + "'," + Digest.hash(row("x")) + ",%d]]}";
+        call("", Step.READ, new Request.UploadEdits("id", 3), 200, list.formatted(Digest.hash(row("x"))));
+        assertThat(broken()).isEmpty();
+        call("", Step.READ, new Request.UploadEdits("id", 3), 200, list.formatted(Digest.hash(row("y"))));
+        assertThat(broken()).containsExactly(Promise.UPLOAD_EDITS);
+    }
+
+    @Test
+    void catchesADryRunThatHidesARemovedRow() {
+        Upload dry = new Upload(DataFile.NONE, Options.NONE, true, false, Intent.DRY_RUN);
+        String reply =
+                "{'version':2,'base':2,'rows':0,'rebased_edits':0,'kept_edits':0,'overwritten_edits':1,'added':0,'changed':0,'removed':%d}";
+        call("honest", Step.WRITE, dry, 200, reply.formatted(1));
+        assertThat(broken()).isEmpty();
+        call("doctored", Step.WRITE, dry, 200, reply.formatted(0));
+        assertThat(broken()).containsExactly(Promise.DRY_RUNS);
+    }
+
+    @Test
+    void catchesAColumnThatIsAddedUnasked() {
+        call("upload", Step.WRITE, reshape(true, false), 200, uploaded(3, 2, 0, 1));
+        assertThat(broken()).containsExactly(Promise.COLUMNS);
+    }
+
+    @Test
+    void catchesAColumnThatIsRemovedWithAnEditInIt() {
+        call("widen", Step.WRITE, reshape(true, true), 200, uploaded(3, 2, 0, 1));
+        call("edit", Step.WRITE, Edits.of(new Edit("patch", KEY, Map.of("d", "e1"))), 200, "{'version':4}");
+        call("honest", Step.WRITE, reshape(false, true), 409, error("conflict"));
+        assertThat(broken()).isEmpty();
+        call("doctored", Step.WRITE, reshape(false, true), 200, uploaded(5, 4, 0, 1));
+        assertThat(broken()).containsExactly(Promise.COLUMNS);
+    }
+
+    @Test
+    void catchesALookupThatIsTurnedAwayWhileACopyMoves() {
+        long start = nowMicros;
+        lookup(0, 2, "x");
+        call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 503, error("unavailable"));
+        record.add(new Entry.Fault("drain-serve", List.of("serve-2"), start, nowMicros));
+        assertThat(broken()).containsExactly(Promise.LOOKUPS_GO_ON);
+    }
+
+    @Test
+    void catchesAnEditThatIsRefusedAsEarlyAsUploads() {
+        long start = nowMicros;
+        call("second", Step.WRITE, put("y"), 507, error("storage_full"));
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        record.add(new Entry.Fault("filling-disks", List.of(), start, nowMicros));
+        assertThat(broken()).containsExactly(Promise.EDITS_GO_ON);
+    }
+
+    private static Upload reshape(boolean wide, boolean allowed) {
+        return new Upload(new DataFile(0, 0, wide), Options.NONE, false, allowed, Intent.COMMIT);
     }
 }

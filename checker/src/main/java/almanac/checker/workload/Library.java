@@ -1,0 +1,149 @@
+package almanac.checker.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Request;
+import almanac.checker.record.Request.Edits;
+import almanac.checker.record.Request.Lookup;
+import almanac.checker.record.Request.Options;
+import almanac.checker.workload.Http.Reply;
+import almanac.client.AlmanacClientException;
+import almanac.client.Commit;
+import almanac.client.Csv;
+import almanac.client.Edit;
+import almanac.client.Export;
+import almanac.client.Lookups;
+import almanac.client.Query;
+import almanac.client.RefusedException;
+import almanac.client.Rows;
+import almanac.client.Table;
+import almanac.client.Upload;
+import almanac.client.UploadOptions;
+import almanac.client.WriteOptions;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * One table through the Java client, which makes its own retries. It promises to read forward from all that it has
+ * written or read, so its replies are recorded as if it were one copy.
+ */
+final class Library {
+    private static final String COPY = "client";
+
+    private final Table table;
+    private final Lookups lookups;
+
+    Library(Table table, Lookups lookups) {
+        this.table = table;
+        this.lookups = lookups;
+    }
+
+    Reply write(String key, Request request) {
+        WriteOptions keyed = WriteOptions.DEFAULT.idempotencyKey(key);
+        return asCopy(() -> switch (request) {
+            case Request.Create _ ->
+                table.create(DataFile.KEY_COLUMN, DataFile.COLUMNS, keyed).json();
+            case Request.Drop _ -> table.drop(keyed).json();
+            case Edits edits -> edit(edits, keyed).json();
+            case Request.Upload upload -> upload(key, upload);
+            case Request.Restore restore ->
+                table.restore(restore.version(), options(key, restore.options()))
+                        .json();
+            case Request.Undo undo -> table.upload(undo.upload()).undo(keyed).json();
+            default -> throw new IllegalArgumentException("Not a write: " + request);
+        });
+    }
+
+    private Commit edit(Edits batch, WriteOptions keyed) {
+        if (batch.edits().size() > 1) {
+            return table.edit(batch.edits().stream().map(Library::edit).toList(), keyed);
+        }
+        WriteOptions options =
+                batch.ifMatch() != null ? keyed.ifMatch(batch.ifMatch().etag()) : keyed;
+        options = batch.ifAbsent() ? options.ifAbsent() : options;
+        Request.Edit edit = batch.edits().getFirst();
+        return switch (edit.op()) {
+            case "put" -> table.put(edit.key(), Objects.requireNonNull(edit.row()), options);
+            case "patch" -> table.patch(edit.key(), Objects.requireNonNull(edit.row()), options);
+            default -> table.delete(edit.key(), options);
+        };
+    }
+
+    private static Edit edit(Request.Edit edit) {
+        return switch (edit.op()) {
+            case "put" -> Edit.put(edit.key(), Objects.requireNonNull(edit.row()));
+            case "patch" -> Edit.patch(edit.key(), Objects.requireNonNull(edit.row()));
+            default -> Edit.delete(edit.key());
+        };
+    }
+
+    private JsonNode upload(String key, Request.Upload request) {
+        UploadOptions options = options(key, request.options());
+        options = request.overwriteEdits() ? options.overwriteEdits(true) : options;
+        options = request.allowSchemaChange() ? options.allowSchemaChange(true) : options;
+        DataFile file = request.file();
+        if (file.span() % 2 == 0) {
+            return table.replace(Csv.of(file.csv(1, 1)), options).json();
+        }
+        Upload upload = table.openUpload(options);
+        if (upload.status().json().path("state").asString().equals("open")) {
+            try {
+                upload.putPart(1, Csv.of(file.csv(1, 2)));
+                upload.putPart(2, Csv.of(file.csv(2, 2)));
+            } catch (RefusedException e) {
+                // An earlier attempt's commit has closed it. The commit says how that ended.
+                if (!e.code().equals("upload_closed")) {
+                    throw e;
+                }
+            }
+        }
+        return upload.commit(2).json();
+    }
+
+    private static UploadOptions options(String key, Options given) {
+        UploadOptions options = UploadOptions.DEFAULT.idempotencyKey(key);
+        options = given.base() == null ? options : options.base(given.base());
+        return given.onConflict() == null ? options : options.with("on_conflict", given.onConflict());
+    }
+
+    Reply lookupOverHttp(Lookup lookup) {
+        return asCopy(() -> table.lookup(lookup.keys(), lookup.minVersion()).json());
+    }
+
+    Reply lookupOverResp(Lookup lookup) {
+        return asCopy(() -> {
+            Rows rows = lookups.get(new Query(table.name(), lookup.keys(), lookup.minVersion()));
+            List<?> found = IntStream.range(0, rows.size())
+                    .mapToObj(index -> rows.row(index).orElse(null))
+                    .toList();
+            return Reply.of(200, Map.of("version", rows.version(), "stale", rows.stale(), "rows", found))
+                    .json();
+        });
+    }
+
+    Reply export(@Nullable Long version) {
+        try (Export export = version == null ? table.export() : table.export(version)) {
+            return Reader.exported(export.version(), new String(export.csv().readAllBytes(), UTF_8));
+        } catch (AlmanacClientException e) {
+            return Reply.thrown(e);
+        } catch (IOException e) {
+            return Reply.none(e);
+        }
+    }
+
+    private static Reply asCopy(Supplier<JsonNode> call) {
+        try {
+            return new Reply(200, ((ObjectNode) call.get().deepCopy()).put("copy", COPY));
+        } catch (AlmanacClientException e) {
+            return Reply.thrown(e);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.Digest;
+import almanac.checker.record.Entry.Call;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Json;
+import almanac.checker.record.Request;
+import almanac.checker.workload.Cluster.Node;
+import almanac.checker.workload.Http.Message;
+import almanac.checker.workload.Http.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import tools.jackson.databind.JsonNode;
+
+/** Reads what has happened to a table: its changes, its history, and the edits that an upload met. */
+final class Listings {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final Session session;
+    private final Reader reader;
+    private volatile long followedVersion;
+
+    Listings(Session session, Reader reader) {
+        this.session = session;
+        this.reader = reader;
+    }
+
+    /** Collects a listing's pages, and returns the last reply. */
+    static Reply pages(Session session, Node node, String path, int most, List<JsonNode> pages) {
+        String cursor = "";
+        while (true) {
+            Reply page = session.http.send(node, Message.of("GET", session.path() + path + cursor), TIMEOUT);
+            pages.add(page.json());
+            if (page.status() != 200 || !page.json().hasNonNull("next_cursor") || pages.size() == most) {
+                return page;
+            }
+            cursor = "&cursor=" + Session.encode(page.json().path("next_cursor").asString());
+        }
+    }
+
+    void commits(RandomGenerator random) {
+        boolean all = random.nextInt(20) == 0;
+        session.call(session.anyNode(random), "", Step.READ, new Request.Commits(all), node -> {
+            List<JsonNode> pages = new ArrayList<>();
+            Reply last =
+                    pages(session, node, "/history?limit=" + (all ? 1000 : 20), all ? Integer.MAX_VALUE : 3, pages);
+            List<JsonNode> commits = pages.stream()
+                    .flatMap(page -> page.path("commits").valueStream())
+                    .toList();
+            return last.status() == 200 ? Reply.of(200, Map.of("commits", commits)) : last;
+        });
+    }
+
+    void uploadEdits(RandomGenerator random, Request.UploadEdits request) {
+        String path = "/uploads/" + request.upload() + "/edits?limit=" + Session.pick(random, List.of(100, 1000));
+        session.call(session.anyNode(random), "", Step.READ, request, node -> {
+            List<JsonNode> pages = new ArrayList<>();
+            Reply last = pages(session, node, path, Integer.MAX_VALUE, pages);
+            List<?> edits = pages.stream()
+                    .flatMap(page -> page.path("edits").valueStream())
+                    .map(edit -> List.of(
+                            edit.path("kind"),
+                            edit.path("key"),
+                            Digest.hash(Json.row(edit.path("before"))),
+                            Digest.hash(Json.row(edit.path("after")))))
+                    .toList();
+            return last.status() == 200 ? Reply.of(200, Map.of("edits", edits)) : last;
+        });
+    }
+
+    /** Reads the next page of changes. They show in which order the edits of one version were applied. */
+    Call follow(RandomGenerator random) {
+        long after = followedVersion;
+        Message message = Message.of("GET", session.path() + "/changes?limit=1000&after=" + after);
+        Call page = session.call(session.anyNode(random), "", Step.READ, new Request.Changes(after), message, TIMEOUT);
+        if (page.status() == 200) {
+            followedVersion = Math.max(after, page.version());
+        } else if (page.status() == 410) {
+            followedVersion = reader.info(random, Step.READ)
+                    .reply()
+                    .path("oldest_version")
+                    .asLong(after);
+        }
+        return page;
+    }
+}

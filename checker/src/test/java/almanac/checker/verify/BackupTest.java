@@ -1,0 +1,90 @@
+package almanac.checker.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.checker.record.Digest;
+import almanac.checker.record.Entry;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
+import org.junit.jupiter.api.Test;
+
+class BackupTest extends DoctoredRecord {
+    private static final long JUMP = 1000;
+
+    @Test
+    void aBackupKeepsEarlierOutcomesAndMayLackLaterWrites() {
+        long start = nowMicros++;
+        long end = nowMicros++;
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        lose(start, end);
+        recovered("table", JUMP, "x");
+        call("first", Step.WRITE, put("x"), 200, "{'version':2}");
+        call("second", Step.WRITE, put("y"), 200, "{'version':1001}");
+        lookup(3, JUMP + 1, "y");
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
+    void catchesABackupThatLacksASavedWrite() {
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        lose(nowMicros, nowMicros);
+        recovered("table", JUMP, "x");
+        assertThat(broken()).containsExactly(Promise.BACKUP_HOLDS);
+    }
+
+    @Test
+    void catchesABackupThatLacksAnOutcome() {
+        lose(nowMicros, nowMicros);
+        recovered("table", JUMP, "x");
+        call("first", Step.WRITE, put("x"), 200, "{'version':1001}");
+        assertThat(broken()).containsExactly(Promise.BACKUP_HOLDS);
+    }
+
+    @Test
+    void catchesABackupOfTablesAtDifferentMoments() {
+        call("other", "create", Step.WRITE, new Request.Create(), 200, "{'version':1}", 5);
+        long start = nowMicros;
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        call("other", "later", Step.WRITE, put("z"), 200, "{'version':2}", 5);
+        lose(start, nowMicros);
+        recovered("table", JUMP, "x");
+        recovered("other", JUMP, "z");
+        assertThat(broken()).containsExactly(Promise.BACKUP_HOLDS);
+    }
+
+    @Test
+    void catchesARecoveryThatGoesOnFromTheBackupsVersion() {
+        long start = nowMicros;
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        lose(start, start);
+        recovered("table", 3, "x");
+        assertThat(broken()).containsExactly(Promise.NO_VERSION_TWICE);
+    }
+
+    @Test
+    void catchesALostWriteThatIsStillCalledSaved() {
+        long start = nowMicros;
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        lose(start, start);
+        recovered("table", JUMP, "x");
+        call("second", Step.WRITE, put("y"), 200, "{'version':3}");
+        assertThat(broken()).containsExactly(Promise.NO_VERSION_TWICE);
+    }
+
+    @Test
+    void catchesARecoveryThatForgetsWhichRowsWereEdited() {
+        lose(nowMicros, nowMicros);
+        recovered("table", JUMP, "x");
+        call("upload", Step.WRITE, EMPTY_FILE, 200, uploaded(JUMP + 1, JUMP, 0, 0));
+        assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    private void lose(long backupStartMicros, long backupEndMicros) {
+        record.add(new Entry.Recovered(backupStartMicros, backupEndMicros, nowMicros));
+    }
+
+    private void recovered(String table, long version, String value) {
+        String reply = "{'version':%d,'digest':{'rows':1,'sum':%d}}".formatted(version, Digest.hash(row(value)));
+        call(table, "", Step.RECOVERED, new Request.Scan(null, false), 200, reply, 5);
+    }
+}
