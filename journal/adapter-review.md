@@ -10,9 +10,9 @@ one failure, or under a power cut of all machines. That is reasoned: no power cu
 
 | Bug | Seen | Fix | Test |
 |---|---|---|---|
-| **A copy served changed bytes** until the scrubber came round, which is two minutes for 8 GB | | Sizes and times are polled, and a changed file is unmapped at once | `fileThatIsWrittenToStopsAnsweringWithoutAScrub` |
+| **A copy served changed bytes** until the scrubber came round, which is two minutes for 8 GB | | First by polling sizes and times; now [each read is checked](bucket-checks.md) | `valueThatChangesUnderACopyIsNeverServed` |
 | **A lookup in a truncated file was never answered.** The fault is an `InternalError`, which nothing caught | Yes | It is forwarded to another copy | `copyWhoseFileIsCutShortIsStoodInForUntilItHasItAgain` |
-| **A checksum over an unreadable page** runs in a JVM routine that has no guard against faults, so a bad sector could end the process at every start | | The scrubber, and the check of files from an earlier run, work on copies | `pageThatCannotBeReadFailsTheChecksumAndNotTheProcess` |
+| **A checksum over an unreadable page** runs in a JVM routine that has no guard against faults, so a bad sector could end the process at every start | | The check of a file that is already on the disk works on copies | `pageThatCannotBeReadFailsTheChecksumAndNotTheProcess` |
 | **Copies could fill a shared disk** to the last byte, on which every pointer member leaves its group | | Downloads leave a reserve | `downloadLeavesTheReserveAloneButAFileThatIsThereNeedsNoRoom` |
 | **A node stayed down for good in a peer's eyes** if it froze and then lost its machine. Vert.x waits without limit for a new HTTP/2 connection's first frame, in the pool's only place | Yes | Each peer has its own client, which is replaced after 3 s of silence | `nodeThatFrozeAndThenLostItsMachineIsReachedWhenItIsBack` |
 | **A pointer member that was back never heard its leader**, whose connections had gone silent. Ratis sets no keep-alive, and only followers reconnected | Yes | The leader reconnects to a member that runs, is unready and is silent | `leaderReplacesConnectionsThatWentSilentWithTheirMachine` |
@@ -27,7 +27,7 @@ A read-idle timeout was the first fix for the stuck HTTP/2 connection, and its t
 to a connection object that doesn't exist yet. For changed files, inotify would be quicker than polling, but a user has only
 128 instances by default, and a node that can't get one would need a fallback.
 
-On a local cluster on a loaded machine, with 1.5 million rows and one client making about 6,000 lookups a second:
+With that polling, on a local cluster on a loaded machine, with 1.5 million rows and one client making about 6,000 lookups a second:
 
 | Done to one copy's four files | Wrong answers | Failed lookups | The copy answered again within |
 |---|---|---|---|
@@ -52,8 +52,6 @@ On a local cluster on a loaded machine, with 1.5 million rows and one client mak
 
 ## Known and left
 
-- Lookups check no checksum. A write to a mapped file can be served for 0.1 s for each 256 mapped files, and rot that leaves the
-  file's time alone is served until the scrubber reaches it. Closing that needs checksums for each block in the format.
 - A Ratis follower acknowledges a resent entry that it holds but hasn't synced. Replies on one stream keep their order, so this
   needs a resend on a new stream during a slow sync. The leader has synced the entry, so losing it takes the leader's disk and
   a power cut as well. Ratis's `compose` option narrows it, but makes each append wait for the sync of the last.

@@ -28,7 +28,8 @@ Choices inside the format, all reasoned:
 
 - *Full order by hash, then key,* where the spike only grouped by bucket. It costs a tiny sort in each bucket, and makes
   merging, paging, export and dry runs one cursor.
-- *Two rows a bucket,* not four: one more byte a row, and about one cache line less a lookup.
+- *Two rows a bucket,* not four: one more byte a row, and about one cache line less a lookup. Buckets have since gained
+  [checks](bucket-checks.md), and are counted by bytes.
 - *Geometry from the reference.* Row count and partition bits give every offset, so a committer probes an 8 GB base with two
   ranged gets and no header read.
 - *No column ids.* The first design had them, so that old runs could be read under new columns. But columns change only

@@ -6,30 +6,31 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
-/** Names one immutable file. Every file ends in the CRC-32C of the bytes before it, which is repeated here. */
-public record FileRef(Address address, int length, int checksum, int rows) {
+/**
+ * Names one immutable file. Every file ends in the CRC-32C of the bytes before it, which is repeated here. So are a keyed
+ * file's rows and salt, which are 0 for any other.
+ */
+public record FileRef(Address address, int length, int checksum, int rows, int salt) {
     /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
     private static final int CRC_STEP_BYTES = 256 << 10;
 
-    /** Refers to a file that is still in memory. */
-    public static FileRef inline(byte[] file, int rows) {
-        return new FileRef(new Address.Inline(file), file.length, trailer(MemorySegment.ofArray(file)), rows);
-    }
-
+    /** Refers to a keyed file that is still in memory. */
     public static FileRef inlineKeyed(byte[] file) {
-        return inline(file, KeyedFile.of(file).layout().rows());
+        KeyedFile keyed = KeyedFile.of(file);
+        FileLayout layout = keyed.layout();
+        return new FileRef(new Address.Inline(file), file.length, trailer(keyed.bytes()), layout.rows(), layout.salt());
     }
 
     /** Ends a file of metadata with its checksum. */
     static FileRef seal(Encoder content) {
         byte[] file = Arrays.copyOf(content.array(), content.size() + FileLayout.TRAILER_BYTES);
         MemorySegment bytes = MemorySegment.ofArray(file);
-        bytes.set(FileLayout.INT, content.size(), crc(bytes, MemorySegment::asByteBuffer));
-        return inline(file, 0);
+        bytes.set(FileLayout.INT, content.size(), crc(bytes));
+        return new FileRef(new Address.Inline(file), file.length, trailer(bytes), 0, 0);
     }
 
     public FileRef at(Address moved) {
-        return new FileRef(moved, length, checksum, rows);
+        return new FileRef(moved, length, checksum, rows, salt);
     }
 
     /** Throws {@link CorruptFileException} unless these are the file's bytes. */
@@ -64,7 +65,7 @@ public record FileRef(Address address, int length, int checksum, int rows) {
             case Address.Stored(Address.Kind kind, long owner, long sequence) ->
                 out.number(2 + kind.ordinal()).number(owner).number(sequence);
         }
-        out.number(length).number(Integer.toUnsignedLong(checksum)).number(rows);
+        out.number(length).number(Integer.toUnsignedLong(checksum)).number(rows).number(Integer.toUnsignedLong(salt));
     }
 
     public static FileRef decode(Decoder in) {
@@ -74,11 +75,16 @@ public record FileRef(Address address, int length, int checksum, int rows) {
             case 1 -> new Address.Packed(in.number(), in.count(), in.count());
             default -> new Address.Stored(Address.Kind.values()[tag - 2], in.number(), in.number());
         };
-        return new FileRef(address, in.count(), (int) in.number(), in.count());
+        return new FileRef(address, in.count(), (int) in.number(), in.count(), (int) in.number());
     }
 
     private static int trailer(MemorySegment file) {
         return file.get(FileLayout.INT, file.byteSize() - FileLayout.TRAILER_BYTES);
+    }
+
+    /** The CRC-32C of all but the trailer. */
+    static int crc(MemorySegment file) {
+        return crc(file, MemorySegment::asByteBuffer);
     }
 
     private static int crc(MemorySegment file, Function<MemorySegment, ByteBuffer> read) {

@@ -1,4 +1,4 @@
 package almanac.format;
 
-/** Consecutive records of one file, among them all that it has of some slice. */
-public record Fragment(Layer.Kind kind, byte[] bytes, int from, int to) {}
+/** Consecutive, checked records of one file, among them all that it has of some slice. */
+public record Fragment(Layer.Kind kind, byte[] bytes) {}

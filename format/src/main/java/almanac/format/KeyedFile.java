@@ -2,31 +2,37 @@ package almanac.format;
 
 import static almanac.format.FileLayout.INT;
 import static almanac.format.FileLayout.LONG;
+import static almanac.format.FileLayout.LONGS;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one keyed file, on the heap or mapped. Any thread may use it. See {@link FileLayout} for the bytes. */
+/**
+ * Reads one keyed file, on the heap or mapped. Any thread may use it. A mapping can change under its reader, so each read
+ * copies what it needs, checks the copy, and throws {@link CorruptFileException} if that fails. See {@link FileLayout}
+ * for the bytes.
+ */
 public final class KeyedFile {
     /** What a search returns when the key isn't there. Otherwise it returns a span: see {@link #start}. */
     public static final long ABSENT = -1;
 
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private final MemorySegment bytes;
     private final FileLayout layout;
 
-    /** The caller has verified the checksum. */
+    /** The caller has verified the checksum, which shows that this is the file that it means. */
     public KeyedFile(MemorySegment bytes) {
         if (byteAt(bytes, 0) != FileLayout.MAGIC || byteAt(bytes, 1) != FileLayout.FORMAT_VERSION) {
             throw new CorruptFileException("not a keyed file of format version " + FileLayout.FORMAT_VERSION);
         }
         this.bytes = bytes;
-        this.layout = new FileLayout(byteAt(bytes, 2), byteAt(bytes, 3) != 0, bytes.get(INT, 4));
+        this.layout = new FileLayout(
+                byteAt(bytes, 2),
+                byteAt(bytes, 3) != 0,
+                bytes.get(INT, FileLayout.ROWS_OFFSET),
+                (int) bytes.byteSize(),
+                bytes.get(INT, FileLayout.SALT_OFFSET));
     }
 
     public static KeyedFile of(byte[] bytes) {
@@ -42,8 +48,53 @@ public final class KeyedFile {
         return (int) span;
     }
 
+    public MemorySegment bytes() {
+        return bytes;
+    }
+
+    public FileLayout layout() {
+        return layout;
+    }
+
+    public byte @Nullable [] get(long hash, byte[] key) {
+        return valueIn(records(hash, hash), key);
+    }
+
+    /** The checked records of the buckets that cover a range of hashes. */
+    public byte[] records(long firstHash, long lastHash) {
+        long indexSpan = layout.indexSpan(firstHash, lastHash);
+        byte[] index = copy(indexSpan);
+        return layout.checkBuckets(indexSpan, index, copy(layout.recordsSpan(index)));
+    }
+
+    /** The key's value among checked records. */
+    public static byte @Nullable [] valueIn(byte[] records, byte[] key) {
+        long span = search(records, 0, records.length, key, 0, key.length);
+        return span == ABSENT ? null : Arrays.copyOfRange(records, start(span), start(span) + length(span));
+    }
+
+    /** It has all of {@link FileLayout#filterMask} set if the file holds the key. Only for filtered files. */
+    long filterWord(long hash) {
+        int offset = layout.filterOffset(layout.filterSlot(hash));
+        long word = bytes.get(LONG, offset);
+        layout.checkWord(offset, word, bytes.get(INT, offset + Long.BYTES));
+        return word;
+    }
+
+    /** The span of the hash's bucket. It lies within the file, but only {@link #copyBucket} shows that it is right. */
+    long bucketSpan(long hash) {
+        int entry = layout.indexOffset(layout.bucket(hash));
+        return layout.recordsSpan(bytes.get(INT, entry), bytes.get(INT, entry + FileLayout.INDEX_ENTRY_BYTES));
+    }
+
+    void copyBucket(long hash, long bucketSpan, byte[] target, int position) {
+        int entry = layout.indexOffset(layout.bucket(hash));
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start(bucketSpan), target, position, length(bucketSpan));
+        layout.checkBucket(entry, bytes.get(INT, entry + Integer.BYTES), target, position, length(bucketSpan));
+    }
+
     /** Searches the records between two offsets, and returns the span of the key's value or {@link #ABSENT}. */
-    public static long search(MemorySegment records, int from, int to, byte[] key, int keyOffset, int keyLength) {
+    static long search(byte[] records, int from, int to, byte[] key, int keyOffset, int keyLength) {
         int position = from;
         while (position < to) {
             long first = varint(records, position);
@@ -58,51 +109,16 @@ public final class KeyedFile {
         return ABSENT;
     }
 
-    public MemorySegment bytes() {
-        return bytes;
-    }
-
-    public FileLayout layout() {
-        return layout;
-    }
-
-    /** It has all of {@link FileLayout#filterMask} set if the file holds the key. Only for filtered files. */
-    long filterWord(long hash) {
-        return bytes.get(LONG, layout.filterOffset(hash));
-    }
-
-    /** The span of the key's value, or {@link #ABSENT}. */
-    public long find(long hash, byte[] key, int keyOffset, int keyLength) {
-        long bucket = bucketBounds(hash);
-        return search(bytes, (int) bucket, (int) (bucket >>> 32), key, keyOffset, keyLength);
-    }
-
-    public byte @Nullable [] get(long hash, byte[] key) {
-        long span = find(hash, key, 0, key.length);
-        return span == ABSENT ? null : copy(span);
-    }
-
-    /** The offsets of the hash's bucket: its start in the low half, its end in the high half. */
-    long bucketBounds(long hash) {
-        return bytes.get(LONG, layout.indexOffset(layout.bucket(hash)));
-    }
-
-    byte[] copy(long span) {
-        byte[] copy = new byte[length(span)];
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start(span), copy, 0, copy.length);
-        return copy;
-    }
-
     static long span(int start, int length) {
         return (long) start << 32 | length;
     }
 
     /** Reads a length, and returns it as the span that starts right after it. */
-    static long varint(MemorySegment source, int position) {
-        int next = byteAt(source, position++);
+    static long varint(byte[] source, int position) {
+        int next = source[position++];
         int value = next & 0x7f;
         for (int shift = 7; next < 0; shift += 7) {
-            next = byteAt(source, position++);
+            next = source[position++];
             value |= (next & 0x7f) << shift;
         }
         return span(position, value);
@@ -112,10 +128,16 @@ public final class KeyedFile {
         return source.get(ValueLayout.JAVA_BYTE, position);
     }
 
-    private static boolean matches(MemorySegment records, int position, byte[] key, int offset, int length) {
+    private byte[] copy(long span) {
+        byte[] copy = new byte[length(span)];
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start(span), copy, 0, copy.length);
+        return copy;
+    }
+
+    private static boolean matches(byte[] records, int position, byte[] key, int offset, int length) {
         if (length < Long.BYTES) {
             for (int index = 0; index < length; index++) {
-                if (byteAt(records, position + index) != key[offset + index]) {
+                if (records[position + index] != key[offset + index]) {
                     return false;
                 }
             }
@@ -123,10 +145,10 @@ public final class KeyedFile {
         }
         int last = length - Long.BYTES;
         for (int index = 0; index < last; index += Long.BYTES) {
-            if (records.get(LONG, position + index) != (long) LONGS.get(key, offset + index)) {
+            if ((long) LONGS.get(records, position + index) != (long) LONGS.get(key, offset + index)) {
                 return false;
             }
         }
-        return records.get(LONG, position + last) == (long) LONGS.get(key, offset + last);
+        return (long) LONGS.get(records, position + last) == (long) LONGS.get(key, offset + last);
     }
 }

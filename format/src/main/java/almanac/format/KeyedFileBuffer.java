@@ -23,11 +23,11 @@ public final class KeyedFileBuffer {
 
     /** Returns the file, and starts over. */
     public FileRef take(int partitionBits, boolean filtered) {
-        KeyedFileWriter writer = new KeyedFileWriter(new FileLayout(partitionBits, filtered, rows), records.size());
+        KeyedFileWriter writer = new KeyedFileWriter(partitionBits, filtered, rows, records.size());
         for (int row = 0, start = 0; row < rows; start = ends[row++]) {
             writer.add(hashes[row], records.array(), start, ends[row] - start);
         }
-        FileRef file = FileRef.inline(writer.finish(), rows);
+        FileRef file = FileRef.inlineKeyed(writer.finish());
         records.clear();
         rows = 0;
         return file;

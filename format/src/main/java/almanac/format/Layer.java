@@ -17,6 +17,6 @@ public record Layer(Kind kind, FileSet files) {
     }
 
     public FileLayout layoutOf(FileRef file) {
-        return new FileLayout(files.partitionBits(), kind.filtered(), file.rows());
+        return new FileLayout(files.partitionBits(), kind.filtered(), file.rows(), file.length(), file.salt());
     }
 }

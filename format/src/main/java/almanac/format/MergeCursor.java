@@ -11,7 +11,7 @@ public final class MergeCursor {
     private final Input[] inputs;
 
     private int live;
-    private final Input current = new Input(new Fragment(Layer.Kind.BASE, new byte[0], 0, 0), 0);
+    private final Input current = new Input(new Fragment(Layer.Kind.BASE, new byte[0]), 0);
 
     /** The fragments come newest first. */
     public MergeCursor(List<Fragment> fragments, KeyHash keyHash, Slice slice) {
@@ -96,7 +96,7 @@ public final class MergeCursor {
 
     private boolean advance(Input input) {
         byte[] bytes = input.fragment.bytes();
-        while (input.end < input.fragment.to()) {
+        while (input.end < bytes.length) {
             Decoder in = new Decoder(bytes, input.end);
             int keyLength = in.count();
             int valueLength = in.count();
@@ -142,7 +142,6 @@ public final class MergeCursor {
         Input(Fragment fragment, int age) {
             this.fragment = fragment;
             this.age = age;
-            this.end = fragment.from();
         }
 
         void copyFrom(Input other) {

@@ -44,9 +44,6 @@ public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
 
     /** The slice must lie within one file. */
     public Fragment fragment(Slice slice) {
-        KeyedFile file = fileFor(slice.firstHash());
-        int from = (int) file.bucketBounds(slice.firstHash());
-        int to = (int) (file.bucketBounds(slice.lastHash()) >>> 32);
-        return new Fragment(kind, file.copy(KeyedFile.span(from, to - from)), 0, to - from);
+        return new Fragment(kind, fileFor(slice.firstHash()).records(slice.firstHash(), slice.lastHash()));
     }
 }

@@ -33,7 +33,7 @@ class EncodingsTest {
                 Combinators.combine(longs, counts, counts).as(Address.Packed::new),
                 Combinators.combine(Arbitraries.of(Address.Kind.class), longs, longs)
                         .as(Address.Stored::new));
-        return Combinators.combine(addresses, counts, Arbitraries.integers(), counts)
+        return Combinators.combine(addresses, counts, Arbitraries.integers(), counts, Arbitraries.integers())
                 .as(FileRef::new);
     }
 

@@ -60,7 +60,7 @@ class TiersTest {
     }
 
     private static Run run(long bytes) {
-        FileRef file = new FileRef(new Address.Packed(0, 0, 0), Math.toIntExact(bytes), 0, 1);
+        FileRef file = new FileRef(new Address.Packed(0, 0, 0), Math.toIntExact(bytes), 0, 1, 0);
         return new Run(new FileSet(List.of(file)), FileSet.EMPTY, 0);
     }
 }

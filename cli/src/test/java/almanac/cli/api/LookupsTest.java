@@ -1,11 +1,16 @@
 package almanac.cli.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.config.NodeConfig;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -57,6 +62,28 @@ class LookupsTest extends ApiContract {
     @Test
     @Timeout(120)
     void copyWhoseFileIsCutShortIsStoodInForUntilItHasItAgain() throws IOException {
+        assertSurvives(file -> Files.write(file, new byte[0]));
+    }
+
+    @Test
+    @Timeout(120)
+    void valueThatChangesUnderACopyIsNeverServed() throws IOException {
+        assertSurvives(file -> {
+            FileTime modified = Files.getLastModifiedTime(file);
+            int value = Files.readString(file, ISO_8859_1).indexOf("name of row 7\1");
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                channel.write(ISO_8859_1.encode("g"), value);
+            }
+            Files.setLastModifiedTime(file, modified);
+        });
+    }
+
+    private interface Damage {
+        void applyTo(Path file) throws IOException;
+    }
+
+    /** Every lookup is answered rightly, and the file comes back as it was. */
+    private void assertSurvives(Damage damage) throws IOException {
         File copies = cluster.config()
                 .folderOf(cluster.config().node("serve-1"))
                 .resolve("copies")
@@ -81,11 +108,12 @@ class LookupsTest extends ApiContract {
                 .filter(file -> file.getName().startsWith("base") && !others.contains(file))
                 .toList();
         assertThat(own).hasSize(1);
-        Files.write(own.getFirst().toPath(), new byte[0]);
+        byte[] sound = Files.readAllBytes(own.getFirst().toPath());
+        damage.applyTo(own.getFirst().toPath());
         while (!answersItself.getAsBoolean()) {
             Thread.onSpinWait();
         }
-        assertThat(own.getFirst()).isNotEmpty();
+        assertThat(own.getFirst()).hasBinaryContent(sound);
     }
 
     @Test

@@ -214,7 +214,7 @@ final class TableOperations {
         }
         UnaryOperator<FileRef> lift = file -> {
             CompletableFuture<byte[]> read = reads.get(file);
-            return read == null ? file : FileRef.inline(node.await(read), file.rows());
+            return read == null ? file : file.at(new Address.Inline(node.await(read)));
         };
         Base base = table.base().withFiles(table.base().files().map(lift));
         FileRef baseFile = table.snapshot().base();

@@ -2,7 +2,6 @@ package almanac.engine.port;
 
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +18,9 @@ public interface MappedFiles {
         return open(file);
     }
 
-    /** Deletes the local copy. Soon after, reading it throws {@link IllegalStateException}. */
+    /** Soon after, reading it throws {@link IllegalStateException}, and it is deleted unless it has been opened again. */
     void release(FileRef file);
 
     /** Deletes what an earlier process left and this one hasn't opened. */
     void deleteLeftovers();
-
-    /** Checks some of the open files, in turn, and returns those that have gone bad. Reading them may throw already. */
-    CompletableFuture<List<FileRef>> scrub();
 }

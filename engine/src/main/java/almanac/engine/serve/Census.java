@@ -2,11 +2,13 @@ package almanac.engine.serve;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
 import almanac.engine.task.Tasks;
 import almanac.format.Address;
+import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.KeyHash;
@@ -20,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -80,6 +83,11 @@ public final class Census {
             return ask.depth() == Depth.ROWS
                     ? new Report(view.version(), count(copy, view.hash(), layers), 0)
                     : digest(node, view.version(), bitsFor(layers), slice -> () -> cursor(layers, view.hash(), slice));
+        } catch (CorruptFileException | CompletionException unreadable) {
+            // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
+            copies.reportDamage(copy, view);
+            throw ErrorCode.UNAVAILABLE.because(
+                    "The copy on " + node.id() + " is damaged, and is being loaded again. Try again.");
         } finally {
             held.forEach(openFiles::release);
         }
@@ -120,7 +128,7 @@ public final class Census {
 
     private static boolean holdsRow(List<OpenLayer> layers, Key key) {
         for (OpenLayer layer : layers) {
-            if (layer.fileFor(key.hash()).find(key.hash(), key.bytes(), 0, key.bytes().length) != KeyedFile.ABSENT) {
+            if (layer.fileFor(key.hash()).get(key.hash(), key.bytes()) != null) {
                 return layer.kind() != Layer.Kind.DELETES;
             }
         }

@@ -8,20 +8,21 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
-import almanac.format.FileRef;
-import almanac.format.KeyedFile;
 import almanac.format.TableView;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a serving node's copies level with its mirror. It loads nothing before the mirror has passed a barrier, and the
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copies {
     static final long RETRY_MILLIS = 200;
+    private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
     private static final long STALE_MILLIS = 5000;
     private static final long BARRIER_MILLIS = 1000;
     private static final int LOADS_AT_ONCE = 256;
@@ -42,6 +44,8 @@ public final class Copies {
     private final Permits firstLoads;
     private final Map<TableName, Copy> copies = new ConcurrentHashMap<>();
     private final Set<Copy> behind = new LinkedHashSet<>();
+    private final NavigableSet<TableName> failedReads =
+            new ConcurrentSkipListSet<>(Comparator.comparing(TableName::toString));
     private final List<Staging.Stage> staged = new ArrayList<>();
     /** When the last barrier that the mirror has passed was asked for. */
     private volatile long mirrorAsOfMillis = Long.MIN_VALUE / 2;
@@ -63,7 +67,7 @@ public final class Copies {
         node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
         Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);
         Tasks.repeat(node.scheduler(), "staged files", RETRY_MILLIS, this::tidy);
-        Tasks.repeat(node.scheduler(), "scrub", 1000, this::scrub);
+        Tasks.repeat(node.scheduler(), "damaged copies", RETRY_MILLIS, this::reloadDamaged);
     }
 
     /** Whether every copy that the node had at its start is loaded. */
@@ -92,6 +96,13 @@ public final class Copies {
     @Nullable
     Copy get(TableName name) {
         return copies.get(name);
+    }
+
+    /** Any thread may say that a read of a view met damage. Until the reload, reads that meet none are still right. */
+    void reportDamage(Copy copy, TableView view) {
+        if (view.equals(copy.view)) {
+            failedReads.add(copy.name);
+        }
     }
 
     /** Call this before reading the view that it labels. */
@@ -161,8 +172,9 @@ public final class Copies {
                 unload(copy);
                 break;
             }
-            if (!copy.damaged.isEmpty()) {
-                dropDamaged(copy);
+            if (copy.damaged) {
+                copy.damaged = false;
+                unload(copy);
             }
             if (target.generation() == copy.generation) {
                 copy.currentAsOfMillis = Copy.CURRENT;
@@ -187,15 +199,6 @@ public final class Copies {
                     copy.currentAsOfMillis = asOf;
                     copy.published.raise();
                 });
-    }
-
-    private void dropDamaged(Copy copy) {
-        Map<FileRef, KeyedFile> sound = new HashMap<>(copy.files);
-        copy.damaged.stream().filter(file -> sound.remove(file) != null).forEach(openFiles::release);
-        copy.damaged = List.of();
-        copy.files = sound;
-        copy.view = null;
-        copy.generation = 0;
     }
 
     private void unload(Copy copy) {
@@ -234,22 +237,15 @@ public final class Copies {
         return behind.contains(copy) && !copy.files.containsKey(stage.file());
     }
 
-    /** A copy with a bad file stops answering until it has been fetched again. */
-    private void scrub() {
-        for (FileRef bad : node.await(disk.scrub())) {
-            staged.removeIf(stage -> {
-                if (stage.file().equals(bad)) {
-                    openFiles.release(bad);
-                }
-                return stage.file().equals(bad);
-            });
-            for (Copy copy : copies.values()) {
-                if (copy.files.containsKey(bad)) {
-                    copy.damaged =
-                            Stream.concat(copy.damaged.stream(), Stream.of(bad)).toList();
-                    copy.view = null;
-                    follow(copy.name);
-                }
+    /** Loading verifies every file whole, so it finds all the damage, and fetches only the files that have some. */
+    private void reloadDamaged() {
+        for (TableName name = failedReads.pollFirst(); name != null; name = failedReads.pollFirst()) {
+            Copy copy = copies.get(name);
+            if (copy != null && copy.view != null) {
+                LOG.warn("A file of the copy of {} is damaged, and will be fetched again", name);
+                copy.damaged = true;
+                copy.view = null;
+                follow(name);
             }
         }
     }

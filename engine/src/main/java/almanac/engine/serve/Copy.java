@@ -6,7 +6,6 @@ import almanac.format.Base;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.TableView;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,8 @@ final class Copy {
 
     Base base = Base.NONE;
     Map<FileRef, KeyedFile> files = Map.of();
-    /** Files that went bad on the disk, and that the workflow has yet to drop. */
-    List<FileRef> damaged = List.of();
+    /** A read has met damage, and the workflow has yet to drop the files. */
+    boolean damaged;
 
     /** Null while no workflow runs. */
     PropagationWorkflow.@Nullable Step step;

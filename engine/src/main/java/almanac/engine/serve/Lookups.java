@@ -10,6 +10,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.cluster.Call;
 import almanac.engine.quota.Rates;
 import almanac.engine.quota.Shares;
+import almanac.format.CorruptFileException;
 import almanac.format.Keys;
 import almanac.format.Rows;
 import almanac.format.TableView;
@@ -72,9 +73,12 @@ public final class Lookups {
         Rows rows;
         try {
             rows = view.lookup(keys, MAX_ANSWER_BYTES);
-        } catch (IllegalStateException | InternalError unreadable) {
-            // A file has gone bad, or this thread was held up for so long that the view's files are gone. The error is
-            // how Java reports a mapped page that can't be read.
+        } catch (CorruptFileException | InternalError damage) {
+            // The error is how Java reports a mapped page that can't be read.
+            copies.reportDamage(copy, view);
+            return null;
+        } catch (IllegalStateException unmapped) {
+            // This thread was held up for so long that the view's files are gone.
             return null;
         }
         if (rows == null) {

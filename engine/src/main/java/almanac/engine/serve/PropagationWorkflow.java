@@ -115,7 +115,7 @@ final class PropagationWorkflow {
 
     private void publish(Table table, TableView view, Map<FileRef, KeyedFile> files) {
         Map<FileRef, KeyedFile> before = copy.files;
-        copy.view = copy.damaged.isEmpty() ? view : null;
+        copy.view = copy.damaged ? null : view;
         copy.files = Map.copyOf(files);
         copy.base = table.base();
         copy.baseFile = table.snapshot().base();

@@ -12,10 +12,7 @@ import almanac.format.Layer;
 import almanac.format.MergeCursor;
 import almanac.format.Slice;
 import almanac.format.Value;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -98,55 +95,32 @@ public final class LayerReader {
     }
 
     private void probe(Layer layer, List<Key> keys, Lane lane, Map<Key, Value> found) {
-        List<CompletableFuture<Fragment>> buckets = new ArrayList<>();
+        List<CompletableFuture<byte[]>> buckets = new ArrayList<>();
         for (Key key : keys) {
             long hash = key.hash();
             FileRef file = layer.files().fileFor(hash);
+            FileLayout layout = layer.layoutOf(file);
             long mask = FileLayout.filterMask(hash);
             CompletableFuture<Long> filter = layer.kind().filtered()
-                    ? files.word(file, layer.layoutOf(file).filterOffset(hash), lane)
+                    ? files.filterWord(file, layout, hash, lane)
                     : CompletableFuture.completedFuture(mask);
             buckets.add(filter.thenCompose(word -> (word & mask) == mask
-                    ? rangedFragment(layer, file, hash, hash, lane)
-                    : CompletableFuture.completedFuture(new Fragment(layer.kind(), new byte[0], 0, 0))));
+                    ? files.records(file, layout, hash, hash, lane)
+                    : CompletableFuture.completedFuture(new byte[0])));
         }
         for (int index = 0; index < keys.size(); index++) {
-            byte[] bucket = scheduler.await(buckets.get(index)).bytes();
-            byte[] key = keys.get(index).bytes();
-            long span = KeyedFile.search(MemorySegment.ofArray(bucket), 0, bucket.length, key, 0, key.length);
-            if (span != KeyedFile.ABSENT) {
-                int start = KeyedFile.start(span);
-                byte[] value = Arrays.copyOfRange(bucket, start, start + KeyedFile.length(span));
+            byte[] value = KeyedFile.valueIn(
+                    scheduler.await(buckets.get(index)), keys.get(index).bytes());
+            if (value != null) {
                 found.put(keys.get(index), new Value(layer.kind(), value));
             }
         }
     }
 
     private CompletableFuture<Fragment> fragment(Layer layer, FileRef file, long firstHash, long lastHash, Lane lane) {
-        if (!files.isSmall(file)) {
-            return rangedFragment(layer, file, firstHash, lastHash, lane);
-        }
-        FileLayout layout = layer.layoutOf(file);
-        return files.read(file, lane).thenApply(bytes -> {
-            ByteBuffer index = StoredFiles.littleEndian(bytes);
-            int from = index.getInt(layout.indexOffset(layout.bucket(firstHash)));
-            return new Fragment(
-                    layer.kind(), bytes, from, index.getInt(layout.indexOffset(layout.bucket(lastHash) + 1)));
-        });
-    }
-
-    /** Reads the buckets' part of the index, then their records. */
-    private CompletableFuture<Fragment> rangedFragment(
-            Layer layer, FileRef file, long firstHash, long lastHash, Lane lane) {
-        FileLayout layout = layer.layoutOf(file);
-        int start = layout.indexOffset(layout.bucket(firstHash));
-        int end = layout.indexOffset(layout.bucket(lastHash) + 2);
-        return files.range(file, start, end - start, lane)
-                .thenCompose(bytes -> {
-                    ByteBuffer index = StoredFiles.littleEndian(bytes);
-                    int from = index.getInt(0);
-                    return files.range(file, from, index.getInt(bytes.length - Integer.BYTES) - from, lane);
-                })
-                .thenApply(records -> new Fragment(layer.kind(), records, 0, records.length));
+        CompletableFuture<byte[]> records = files.isSmall(file)
+                ? files.read(file, lane).thenApply(bytes -> KeyedFile.of(bytes).records(firstHash, lastHash))
+                : files.records(file, layer.layoutOf(file), firstHash, lastHash, lane);
+        return records.thenApply(bytes -> new Fragment(layer.kind(), bytes));
     }
 }

@@ -1,12 +1,16 @@
 package almanac.engine.storage;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Settings;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.format.FileLayout;
 import almanac.format.FileRef;
+import almanac.format.KeyedFile;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,13 +21,16 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gets the bytes of files wherever they are, and caches the small ones. */
 public final class StoredFiles {
-    private static final int PAGE_BYTES = 16 << 10;
+    private static final Logger LOG = LoggerFactory.getLogger(StoredFiles.class);
+    private static final int PAGE_WORDS = 2048;
     private static final int FOLDED_CLAIMS = 16_384;
 
-    private record PageOf(Address file, int offset) {}
+    private record PageOf(Address file, int firstSlot) {}
 
     private final ObjectStore store;
     private final ByteCache cache;
@@ -72,15 +79,30 @@ public final class StoredFiles {
         });
     }
 
-    /** Eight aligned bytes of a stored file, by way of a cached page. */
-    public CompletableFuture<Long> word(FileRef file, int offset, Lane lane) {
-        int start = offset - offset % PAGE_BYTES;
-        int length = Math.min(PAGE_BYTES, file.length() - start);
-        return cache.get(new PageOf(file.address(), start), length, () -> range(file, start, length, lane))
-                .thenApply(page -> littleEndian(page).getLong(offset - start));
+    /** The filter word of a hash, by way of a cached page of words that have passed their checks. */
+    public CompletableFuture<Long> filterWord(FileRef file, FileLayout layout, long hash, Lane lane) {
+        int slot = layout.filterSlot(hash);
+        int first = slot - slot % PAGE_WORDS;
+        int words = Math.min(PAGE_WORDS, layout.filterWords() - first);
+        return cache.get(
+                        new PageOf(file.address(), first),
+                        words * Long.BYTES,
+                        () -> range(file, layout.filterOffset(first), words * FileLayout.FILTER_SLOT_BYTES, lane)
+                                .thenApply(slots -> checked(file, () -> layout.checkFilter(first, slots))))
+                .thenApply(page ->
+                        ByteBuffer.wrap(page).order(ByteOrder.LITTLE_ENDIAN).getLong((slot - first) * Long.BYTES));
     }
 
-    /** Part of a stored file, verified by the store. In a pack, the range may reach into the files around it. */
+    /** The checked records of the buckets that cover a range of hashes. It reads their part of the index, then them. */
+    public CompletableFuture<byte[]> records(
+            FileRef file, FileLayout layout, long firstHash, long lastHash, Lane lane) {
+        long indexSpan = layout.indexSpan(firstHash, lastHash);
+        return span(file, indexSpan, lane)
+                .thenCompose(index -> span(file, checked(file, () -> layout.recordsSpan(index)), lane)
+                        .thenApply(records -> checked(file, () -> layout.checkBuckets(indexSpan, index, records))));
+    }
+
+    /** Part of a stored file, for the caller to check. In a pack, the range may reach into the files around it. */
     public CompletableFuture<byte[]> range(FileRef file, int offset, int length, Lane lane) {
         if (length == 0) {
             return CompletableFuture.completedFuture(new byte[0]);
@@ -104,8 +126,18 @@ public final class StoredFiles {
         cache.remove(file.address());
     }
 
-    static ByteBuffer littleEndian(byte[] bytes) {
-        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    /** The damage may have come on the way, or be in one replica, so the request is one to try again. */
+    private static <T> T checked(FileRef file, Supplier<T> check) {
+        try {
+            return check.get();
+        } catch (CorruptFileException e) {
+            LOG.warn("The store sent damaged bytes of the file at {}: {}", file.address(), e.getMessage());
+            throw ErrorCode.UNAVAILABLE.because("The store sent damaged bytes, which were not used. Try again.");
+        }
+    }
+
+    private CompletableFuture<byte[]> span(FileRef file, long span, Lane lane) {
+        return range(file, KeyedFile.start(span), KeyedFile.length(span), lane);
     }
 
     /** A segment is saved before its packs are deleted, so looking in this order can't miss both. */

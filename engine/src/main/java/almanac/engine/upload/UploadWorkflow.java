@@ -122,7 +122,7 @@ final class UploadWorkflow {
         FileSet data = source.base()
                 .files()
                 .map(file -> file.address() instanceof Address.Packed
-                        ? FileRef.inline(node.await(node.files().readOnce(file, ObjectStore.Lane.BULK)), file.rows())
+                        ? file.at(new Address.Inline(node.await(node.files().readOnce(file, ObjectStore.Lane.BULK))))
                         : file);
         Run carried =
                 Compactor.merge(node, source.snapshot().edits(), source.hash(), () -> objects, (_, _) -> _ -> true);

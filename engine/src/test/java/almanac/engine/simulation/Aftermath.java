@@ -124,9 +124,6 @@ final class Aftermath {
                         }
                     });
             files.forEach(name -> left.add(name + " on " + machine.id));
-            if (machine.disk.hasRot()) {
-                left.add("a bad file on " + machine.id);
-            }
         }
         cluster.with(Role.BUILD).stream()
                 .filter(machine -> machine.sorter.openSpills() > 0)

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CopiesTest {
@@ -46,6 +47,32 @@ class CopiesTest {
             scene.reconnect(away);
             scene.awaitCopy(away);
             assertThat(Scene.copy(away, "k0").rows().cells(0)).containsExactly("3");
+            scene.settle();
+        });
+    }
+
+    @Test
+    void damagedCopyIsStoodInForAndFetchesItsFilesAgain() {
+        Scene.large(scene -> {
+            Machine damaged = scene.cluster.machine("serve-1");
+            scene.replace("", file(40, "a value that fills the file"));
+            scene.delete("k0");
+            scene.awaitCopy(damaged);
+            for (int count = 0; count < 20; count++) {
+                damaged.disk.rotOne();
+            }
+            Keys all = Keys.of(IntStream.range(0, 40).mapToObj(row -> "k" + row).toList());
+            Answer elsewhere = scene.outside.await(
+                    damaged.serve(engine -> engine.lookups().lookup(new Lookups.Lookup(TABLE, all, 2, 2000))));
+            assertThat(elsewhere.copy()).isNotEqualTo(damaged.id);
+            scene.cluster.within(
+                    1000, "it answers again", () -> damaged.engine.lookups().tryHere(TABLE, all, 2) != null);
+            for (Answer answer : List.of(elsewhere, damaged.engine.lookups().tryHere(TABLE, all, 2))) {
+                assertThat(answer.rows().found(0)).isFalse();
+                IntStream.range(1, 40)
+                        .forEach(row ->
+                                assertThat(answer.rows().cells(row)).containsExactly("a value that fills the file"));
+            }
             scene.settle();
         });
     }
@@ -106,7 +133,7 @@ class CopiesTest {
     @Test
     void callToStageAFileThatIsGoneIsNoInternalError() {
         Scene.large(scene -> {
-            FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1);
+            FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1, 0);
             Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), gone, null);
             assertRefused(
                     ErrorCode.UNAVAILABLE,

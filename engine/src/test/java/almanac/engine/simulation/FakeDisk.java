@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** A serving node's local files, as one process sees them. The map of files outlasts the process. */
@@ -24,7 +23,6 @@ final class FakeDisk implements MappedFiles {
     private final NavigableMap<String, byte[]> files;
     private final Set<String> opening = new HashSet<>();
     private final NavigableMap<String, Mapping> open = new TreeMap<>();
-    private final Set<String> rotten = new TreeSet<>();
 
     private record Mapping(FileRef file, byte[] bytes) {}
 
@@ -34,15 +32,19 @@ final class FakeDisk implements MappedFiles {
         this.files = files;
     }
 
-    /** Makes the scrub find fault with an open file. */
+    /** Damages a stretch of an open file, in its mapping and on the disk. */
     void rotOne() {
         if (!open.isEmpty()) {
-            rotten.add(life.world.dice.among(List.copyOf(open.keySet())));
+            String name = life.world.dice.among(List.copyOf(open.keySet()));
+            byte[] bytes = open.get(name).bytes();
+            int from = (int) life.world.dice.between(0, bytes.length - 1);
+            int to = (int) life.world.dice.between(from + 1, bytes.length);
+            for (int at = from; at < Math.min(to, bytes.length); at++) {
+                bytes[at] ^= (byte) life.world.dice.any();
+            }
+            files.put(name, bytes.clone());
+            life.world.hasDamage = true;
         }
-    }
-
-    boolean hasRot() {
-        return !rotten.isEmpty();
     }
 
     @Override
@@ -72,21 +74,14 @@ final class FakeDisk implements MappedFiles {
         if (mapping == null) {
             throw new AssertionError(nameOf(file) + " is released, but isn't open");
         }
-        // Whoever reads on gets nonsense, which the checks notice.
+        // Whoever reads on meets damage.
         Arrays.fill(mapping.bytes(), (byte) 0x7f);
         files.remove(nameOf(file));
-        rotten.remove(nameOf(file));
     }
 
     @Override
     public void deleteLeftovers() {
         files.keySet().removeIf(name -> !open.containsKey(name) && !opening.contains(name));
-    }
-
-    @Override
-    public CompletableFuture<List<FileRef>> scrub() {
-        return life.compute(
-                () -> rotten.stream().map(name -> open.get(name).file()).toList());
     }
 
     private boolean isSound(FileRef file) {

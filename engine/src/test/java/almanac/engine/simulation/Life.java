@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Scheduler;
+import almanac.format.CorruptFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -125,6 +126,12 @@ final class Life implements Scheduler {
             result.complete(work.get());
         } catch (AlmanacException | MissingObjectException e) {
             result.completeExceptionally(e);
+        } catch (CorruptFileException e) {
+            if (world.hasDamage) {
+                result.completeExceptionally(e);
+            } else {
+                world.fail(e);
+            }
         } catch (RuntimeException | Error e) {
             world.fail(e);
         }

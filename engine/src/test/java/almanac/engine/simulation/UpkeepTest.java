@@ -14,6 +14,7 @@ import almanac.engine.Role;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.cluster.Members;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
@@ -23,6 +24,7 @@ import almanac.format.FileRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +57,11 @@ class UpkeepTest {
     @Test
     void builderPausedPastCleaningCommitsNothingAndItsRetryDoes() {
         Scene.large(scene -> {
+            Members members = scene.front.engine.node().members();
+            scene.cluster.within(
+                    2000,
+                    "staging would wait",
+                    () -> members.with(Role.SERVE).stream().allMatch(members::isLive));
             Network.Hold staging = scene.network.holdReplies(starting("Stage"));
             Ask ask = scene.upload(TABLE, "", file(8, "1"));
             CompletableFuture<Long> first = scene.start(ask);
@@ -171,20 +178,19 @@ class UpkeepTest {
             do {
                 ask = scene.edit(TABLE, Edit.Op.PUT, "k" + scene.ledger.now().version(), "a=2");
             } while (scene.outside.awaitDone(scene.start(ask), 1000));
-            int runs = scene.snapshot().outcomes().size();
+            IntSupplier mostRuns = () -> Math.max(
+                    scene.snapshot().edits().size(), scene.snapshot().outcomes().size());
+            int runs = mostRuns.getAsInt();
             // Neither impatience, nor the other committer, nor writes of another kind get past.
             for (int second = 0; second < 15; second++) {
                 scene.start(ask);
                 scene.start(scene.upload(TABLE, "dry_run=true", file(1, "2")));
                 scene.outside.sleep(1000);
             }
-            assertThat(scene.snapshot().outcomes().size()).isEqualTo(runs).isEqualTo(49);
+            assertThat(mostRuns.getAsInt()).isEqualTo(runs).isEqualTo(49);
             merges.release();
             assertThat(scene.send(ask)).isEqualTo(scene.ledger.now().version());
-            scene.cluster.within(
-                    5000,
-                    "the runs are merged",
-                    () -> scene.snapshot().outcomes().size() < 20);
+            scene.cluster.within(5000, "the runs are merged", () -> mostRuns.getAsInt() < 20);
         });
     }
 
@@ -204,7 +210,7 @@ class UpkeepTest {
     void gapInASegmentReadsAsMissingAndNotAsZeros() {
         Scene.small(scene -> {
             Node node = scene.front.engine.node();
-            FileRef swept = new FileRef(new Address.Packed(1000, 0, 10), 50, 0, 1);
+            FileRef swept = new FileRef(new Address.Packed(1000, 0, 10), 50, 0, 1, 0);
             scene.outside.await(node.store().put(ObjectNames.segment(1000), new byte[100], ObjectStore.Lane.BULK));
             assertThatThrownBy(() -> scene.outside.await(node.files().range(swept, 8, 8, ObjectStore.Lane.PROMPT)))
                     .isInstanceOf(MissingObjectException.class);

@@ -11,7 +11,7 @@ import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** The engine warns only of bugs, so a warning fails the simulation. Its other messages go into the trace. */
+/** The engine warns only of bugs and damage, so any other warning fails the simulation. Its other messages go into the trace. */
 public final class WarningsFail implements SLF4JServiceProvider {
     @Override
     public ILoggerFactory getLoggerFactory() {
@@ -46,7 +46,8 @@ public final class WarningsFail implements SLF4JServiceProvider {
                 return;
             }
             String message = MessageFormatter.basicArrayFormat(pattern, arguments);
-            if (level.toInt() >= Level.WARN.toInt()) {
+            boolean expected = World.current().hasDamage && pattern.contains("damaged");
+            if (level.toInt() >= Level.WARN.toInt() && !expected) {
                 World.current().fail(new AssertionError(message + ": " + cause, cause));
             } else {
                 World.current().note("log", message);

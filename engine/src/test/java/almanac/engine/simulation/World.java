@@ -26,6 +26,9 @@ final class World {
 
     final long seed;
     final Dice dice;
+    /** Whether some file has been damaged on purpose. */
+    boolean hasDamage;
+
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private volatile Thread baton;
     private Thread driver;

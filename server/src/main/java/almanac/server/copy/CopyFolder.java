@@ -20,15 +20,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,17 +47,7 @@ public final class CopyFolder implements MappedFiles {
     /** Unmapping holds up page faults, so the files of a large base go one at a time. */
     private static final long UNMAP_PAUSE_MILLIS = 10;
 
-    private static final long SCRUB_BYTES = 64 << 20;
-
-    private static final long WATCH_MILLIS = 100;
-    private static final int WATCHED_AT_ONCE = 256;
     private static final long MAX_RESERVE_BYTES = 512 << 20;
-
-    private record Mapped(Arena arena, MemorySegment bytes, FileTime modified) {
-        boolean isReadable() {
-            return arena.scope().isAlive();
-        }
-    }
 
     private interface Transfer {
         void into(ObjectStore.Sink sink) throws IOException;
@@ -77,12 +61,10 @@ public final class CopyFolder implements MappedFiles {
     private final FairQueue downloads;
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
-    private final Map<FileRef, Mapped> mapped = new ConcurrentHashMap<>();
+    private final Map<FileRef, Arena> mapped = new ConcurrentHashMap<>();
     /** The files that are open or being opened. Guards their deletion. */
     private final Set<Path> inUse = new HashSet<>();
 
-    private Iterator<FileRef> unscrubbed = Collections.emptyIterator();
-    private Iterator<FileRef> unwatched = Collections.emptyIterator();
     private long nextUnmapNanos = System.nanoTime();
 
     public CopyFolder(Path folder, ObjectStore store, Neighbours neighbours, int threads) throws IOException {
@@ -104,7 +86,6 @@ public final class CopyFolder implements MappedFiles {
         this.store = store;
         this.neighbours = neighbours;
         this.downloads = new FairQueue("copy-download-", threads);
-        upkeep.scheduleWithFixedDelay(this::watchSome, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -128,7 +109,7 @@ public final class CopyFolder implements MappedFiles {
         synchronized (inUse) {
             inUse.remove(path);
         }
-        Mapped closing = mapped.remove(file);
+        Arena closing = mapped.remove(file);
         long now = System.nanoTime();
         nextUnmapNanos = Math.max(
                 nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(UNMAP_PAUSE_MILLIS),
@@ -137,8 +118,8 @@ public final class CopyFolder implements MappedFiles {
                 () -> {
                     // Deleted first, so that the disk's work is done by the unmapping and not under the lock.
                     deleteIfUnused(path);
-                    if (closing != null && closing.isReadable()) {
-                        closing.arena().close();
+                    if (closing != null) {
+                        closing.close();
                     }
                 },
                 nextUnmapNanos - now,
@@ -154,11 +135,6 @@ public final class CopyFolder implements MappedFiles {
                 LOG.warn("Old copies in {} can't be listed", folder, e);
             }
         });
-    }
-
-    @Override
-    public CompletableFuture<List<FileRef>> scrub() {
-        return CompletableFuture.supplyAsync(this::scrubSome, upkeep);
     }
 
     private KeyedFile load(FileRef file, Path path, @Nullable String source) {
@@ -221,76 +197,14 @@ public final class CopyFolder implements MappedFiles {
     private KeyedFile map(FileRef file, Path path, Consumer<MemorySegment> verify) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {
-            FileTime modified = Files.getLastModifiedTime(path);
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             verify.accept(bytes);
             KeyedFile keyed = new KeyedFile(bytes);
-            mapped.put(file, new Mapped(arena, bytes, modified));
+            mapped.put(file, arena);
             return keyed;
         } catch (IOException | RuntimeException e) {
             arena.close();
             throw e;
-        }
-    }
-
-    /** Lookups check no checksum, and the scrubber takes minutes to come round, so a write to a file is caught here. */
-    private void watchSome() {
-        if (!unwatched.hasNext()) {
-            unwatched = List.copyOf(mapped.keySet()).iterator();
-        }
-        for (int count = 0; count < WATCHED_AT_ONCE && unwatched.hasNext(); count++) {
-            FileRef file = unwatched.next();
-            Mapped open = mapped.get(file);
-            if (open != null && open.isReadable() && hasChanged(file, open)) {
-                withdraw(file, open);
-            }
-        }
-    }
-
-    private List<FileRef> scrubSome() {
-        if (!unscrubbed.hasNext()) {
-            unscrubbed = List.copyOf(mapped.keySet()).iterator();
-        }
-        for (long bytes = 0; bytes < SCRUB_BYTES && unscrubbed.hasNext(); ) {
-            FileRef file = unscrubbed.next();
-            Mapped open = mapped.get(file);
-            if (open != null && open.isReadable()) {
-                bytes += file.length();
-                if (!passesChecksum(file, open)) {
-                    withdraw(file, open);
-                }
-            }
-        }
-        return mapped.entrySet().stream()
-                .filter(entry -> !entry.getValue().isReadable())
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** Reads fail from now on, and each scrub reports the file until it is released. */
-    private void withdraw(FileRef file, Mapped open) {
-        open.arena().close();
-        LOG.warn("{} has changed or gone bad, and will be loaded again", pathOf(file));
-    }
-
-    private boolean hasChanged(FileRef file, Mapped open) {
-        try {
-            BasicFileAttributes now = Files.readAttributes(pathOf(file), BasicFileAttributes.class);
-            return now.size() != file.length() || !now.lastModifiedTime().equals(open.modified());
-        } catch (NoSuchFileException _) {
-            // The mapping outlives the name.
-            return false;
-        } catch (IOException _) {
-            return true;
-        }
-    }
-
-    private static boolean passesChecksum(FileRef file, Mapped open) {
-        try {
-            file.verifyMapped(open.bytes());
-            return true;
-        } catch (CorruptFileException _) {
-            return false;
         }
     }
 

@@ -37,8 +37,7 @@ final class PartitionSort implements RowSorter.Sort {
         overLimit = rows > Limits.UPLOAD_ROWS
                 || spills.stream().mapToLong(SpilledRows::bytes).sum() > Limits.UPLOAD_BYTES;
         recordBytes = spills.stream().mapToLong(SpilledRows::recordBytes).sum();
-        // A file's index takes two bytes a row.
-        long baseBytes = recordBytes + 2 * rows;
+        long baseBytes = FileLayout.length(false, rows, recordBytes);
         partitionBits = bitsToDivide(baseBytes, FILE_BYTES);
         fileBytes = baseBytes >> partitionBits;
     }
@@ -177,7 +176,7 @@ final class PartitionSort implements RowSorter.Sort {
 
         private KeyedFileWriter writer(Size size) {
             return new KeyedFileWriter(
-                    new FileLayout(partitionBits, false, Math.toIntExact(size.rows())), Math.toIntExact(size.bytes()));
+                    partitionBits, false, Math.toIntExact(size.rows()), Math.toIntExact(size.bytes()));
         }
     }
 }

@@ -1,6 +1,5 @@
 package almanac.server.copy;
 
-import static almanac.server.store.StoreCluster.await;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
-import almanac.format.FileLayout;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.KeyedFileWriter;
@@ -22,7 +20,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -30,9 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CopyFolderTest {
-    private static final byte[] CONTENT = new KeyedFileWriter(new FileLayout(0, false, 0), 0).finish();
+    private static final byte[] CONTENT = new KeyedFileWriter(0, false, 0, 0).finish();
     private static final FileRef FILE = FileRef.inlineKeyed(CONTENT).at(new Address.Stored(Address.Kind.BASE, 1, 1));
-    private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
 
     private static final Neighbours NOBODY = (node, _, _, _) -> {
         throw new IOException(node + " is down");
@@ -42,34 +38,17 @@ class CopyFolderTest {
     Path folder;
 
     @Test
-    void fileThatIsWrittenToStopsAnsweringWithoutAScrub() throws IOException {
+    void fileThatWasDamagedWhileOpenIsFetchedAgainWhenItIsNextOpened() throws IOException {
         CopyFolder copies = restarted();
         KeyedFile open = copies.open(FILE).join();
-        flipAByte();
+        try (FileChannel channel = FileChannel.open(onlyFile(), WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[Long.BYTES]), open.layout().recordsOffset() - Long.BYTES);
+        }
+        assertThatThrownBy(() -> open.get(0, new byte[1])).isInstanceOf(CorruptFileException.class);
 
-        await("the file can't be read", () -> !open.bytes().scope().isAlive());
-        assertFetchedAgain(copies);
-    }
-
-    @Test
-    void fileThatIsCutShortStopsAnsweringWithoutAScrub() throws IOException {
-        CopyFolder copies = restarted();
-        KeyedFile open = copies.open(FILE).join();
-        Files.write(onlyFile(), new byte[0]);
-
-        await("the file can't be read", () -> !open.bytes().scope().isAlive());
-        assertFetchedAgain(copies);
-    }
-
-    @Test
-    void rotThatLeavesNoTraceIsFoundByTheScrub() throws IOException {
-        CopyFolder copies = restarted();
-        copies.open(FILE).join();
-        assertThat(copies.scrub().join()).isEmpty();
-        flipAByte();
-        Files.setLastModifiedTime(onlyFile(), LONG_AGO);
-
-        assertFetchedAgain(copies);
+        copies.release(FILE);
+        assertThat(copies.open(FILE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(CONTENT);
     }
 
     @Test
@@ -79,7 +58,7 @@ class CopyFolderTest {
                 FileChannel channel = FileChannel.open(path, READ, WRITE)) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             channel.truncate(1 << 16);
-            assertThatThrownBy(() -> new FileRef(FILE.address(), 1 << 20, 0, 0).verifyMapped(bytes))
+            assertThatThrownBy(() -> new FileRef(FILE.address(), 1 << 20, 0, 0, 0).verifyMapped(bytes))
                     .isInstanceOf(CorruptFileException.class);
         }
     }
@@ -106,25 +85,9 @@ class CopyFolderTest {
         }
     }
 
-    /** The file is made old, so that a write in the same tick of the clock as its download still shows. */
     private CopyFolder restarted() throws IOException {
         new CopyFolder(folder, new OneObject(), NOBODY, 1, 0).open(FILE).join();
-        Files.setLastModifiedTime(onlyFile(), LONG_AGO);
         return new CopyFolder(folder, new OneObject(), NOBODY, 1, 0);
-    }
-
-    private void flipAByte() throws IOException {
-        try (FileChannel channel = FileChannel.open(onlyFile(), WRITE)) {
-            channel.write(ByteBuffer.wrap(new byte[] {(byte) ~CONTENT[4]}), 4);
-        }
-    }
-
-    private static void assertFetchedAgain(CopyFolder copies) {
-        assertThat(copies.scrub().join()).containsExactly(FILE);
-        copies.release(FILE);
-        assertThat(copies.open(FILE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
-                .isEqualTo(CONTENT);
-        assertThat(copies.scrub().join()).isEmpty();
     }
 
     private Path onlyFile() throws IOException {

@@ -1,0 +1,115 @@
+package almanac.format;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lookup of some keys, going down a table's layers. It goes over the keys in passes, so that the cache misses of
+ * different keys overlap. Each bucket is copied behind the cells found so far, and is checked and searched there.
+ */
+final class Probe {
+    private static final long UNDECIDED = -2;
+    private static final int FIRST_BUCKET_BYTES = 192;
+    private static final int FIRST_ROW_BYTES = 24;
+
+    private final Keys keys;
+    private final int maxBytes;
+    private final long[] hashes;
+    private final long[] spans;
+    private byte[] cells;
+    private int size;
+
+    Probe(Keys keys, KeyHash hash, int maxBytes) {
+        this.keys = keys;
+        this.maxBytes = maxBytes;
+        hashes = new long[keys.count()];
+        spans = new long[keys.count()];
+        for (int index = 0; index < hashes.length; index++) {
+            hashes[index] = hash.of(keys.bytes(), keys.start(index), keys.length(index));
+            spans[index] = UNDECIDED;
+        }
+        cells = new byte[FIRST_BUCKET_BYTES + FIRST_ROW_BYTES * hashes.length];
+    }
+
+    /** The layers come newest first. */
+    void edits(OpenLayer[] layers) {
+        long[] masks = new long[hashes.length];
+        for (int index = 0; index < hashes.length; index++) {
+            masks[index] = FileLayout.filterMask(hashes[index]);
+        }
+        int[] candidates = new int[hashes.length];
+        for (OpenLayer layer : layers) {
+            int count = layer.sift(hashes, masks, candidates);
+            for (int candidate = 0; candidate < count && size <= maxBytes; candidate++) {
+                int index = candidates[candidate];
+                if (spans[index] == UNDECIDED) {
+                    KeyedFile file = layer.fileFor(hashes[index]);
+                    long entry = find(file, file.bucketSpan(hashes[index]), index);
+                    if (entry != KeyedFile.ABSENT) {
+                        spans[index] = layer.kind() == Layer.Kind.DELETES ? KeyedFile.ABSENT : keep(cellsOf(entry));
+                    }
+                }
+            }
+        }
+    }
+
+    void base(OpenLayer base) {
+        int count = hashes.length;
+        long[] buckets = new long[count + 1];
+        for (int index = 0; index < count; index++) {
+            buckets[index] = base.fileFor(hashes[index]).bucketSpan(hashes[index]);
+        }
+        // Touches the ends and the middle of every bucket. The sum is stored only so that the compiler keeps the loads.
+        long touched = 0;
+        for (int index = 0; index < count; index++) {
+            MemorySegment bytes = base.fileFor(hashes[index]).bytes();
+            int start = KeyedFile.start(buckets[index]);
+            int length = KeyedFile.length(buckets[index]);
+            touched += KeyedFile.byteAt(bytes, start)
+                    + KeyedFile.byteAt(bytes, start + length / 2)
+                    + KeyedFile.byteAt(bytes, start + length);
+        }
+        buckets[count] = touched;
+        for (int index = 0; index < count && size <= maxBytes; index++) {
+            if (spans[index] == UNDECIDED) {
+                long value = find(base.fileFor(hashes[index]), buckets[index], index);
+                spans[index] = value == KeyedFile.ABSENT ? value : keep(value);
+            }
+        }
+    }
+
+    /** Null if the rows hold too many bytes. */
+    @Nullable
+    Rows rows() {
+        if (size > maxBytes) {
+            return null;
+        }
+        for (int index = 0; index < spans.length; index++) {
+            spans[index] = Math.max(spans[index], KeyedFile.ABSENT);
+        }
+        return new Rows(Arrays.copyOf(cells, size), spans);
+    }
+
+    private long find(KeyedFile file, long bucket, int index) {
+        int end = Math.addExact(size, KeyedFile.length(bucket));
+        if (end > cells.length) {
+            cells = Arrays.copyOf(cells, Math.max(end, 2 * size + FIRST_BUCKET_BYTES));
+        }
+        file.copyBucket(hashes[index], bucket, cells, size);
+        return KeyedFile.search(cells, size, end, keys.bytes(), keys.start(index), keys.length(index));
+    }
+
+    private long cellsOf(long entry) {
+        long versions = KeyedFile.varint(cells, KeyedFile.start(entry));
+        int start = KeyedFile.start(versions) + KeyedFile.length(versions);
+        return KeyedFile.span(start, KeyedFile.start(entry) + KeyedFile.length(entry) - start);
+    }
+
+    private long keep(long found) {
+        int length = KeyedFile.length(found);
+        System.arraycopy(cells, KeyedFile.start(found), cells, size, length);
+        size += length;
+        return KeyedFile.span(size - length, length);
+    }
+}
