@@ -18,13 +18,18 @@ final class Checker {
 
     /** {@code rows} has the answer for each of the lookup's keys, and may be longer. */
     void check(Lookup lookup, long version, long[] rows) {
+        model.sawVersion(lookup.table(), lookup.copy(), version);
+        checkFromAnyCopy(lookup, version, rows);
+    }
+
+    /** The same, for an answer that need not have come from the lookup's copy. */
+    void checkFromAnyCopy(Lookup lookup, long version, long[] rows) {
         if (version < Math.max(lookup.minVersion(), lookup.seenVersion())) {
             violation(
                     lookup,
                     "answered with version %d, when asked for %d and having answered with %d"
                             .formatted(version, lookup.minVersion(), lookup.seenVersion()));
         }
-        model.sawVersion(lookup.table(), lookup.copy(), version);
         TableModel table = model.table(lookup.table());
         int[] keys = lookup.keys();
         for (int i = 0; i < keys.length; i++) {

@@ -58,6 +58,9 @@ final class LoadOptions {
     @Option(names = "--http", description = "Look up over HTTP instead of RESP.")
     boolean http;
 
+    @Option(names = "--library", description = "Look up through the Java client, which fails over between copies.")
+    boolean library;
+
     @Option(
             names = "--probes",
             paramLabel = "N",
@@ -124,6 +127,6 @@ final class LoadOptions {
     }
 
     Reader.Protocol protocol() {
-        return http ? Reader.Protocol.HTTP : Reader.Protocol.RESP;
+        return library ? Reader.Protocol.LIBRARY : http ? Reader.Protocol.HTTP : Reader.Protocol.RESP;
     }
 }

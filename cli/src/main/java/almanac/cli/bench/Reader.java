@@ -2,19 +2,22 @@ package almanac.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.client.Lookups;
 import almanac.server.config.NodeConfig;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's way to the copies. Every answer that comes through it is checked. Use it only on that loop. */
 final class Reader {
     enum Protocol {
         RESP,
-        HTTP
+        HTTP,
+        LIBRARY
     }
 
     private static final int HTTP_CONNECTIONS = 32;
@@ -26,6 +29,7 @@ final class Reader {
     private final Model model;
     private final Checker checker;
     private final Link[][] links;
+    private final @Nullable Link viaLibrary;
 
     /** Over RESP it has so many connections to each serving node; HTTP, which does not pipeline, may open more. */
     Reader(
@@ -34,14 +38,18 @@ final class Reader {
             Credentials credentials,
             Model model,
             Protocol protocol,
-            int connections) {
+            int connections,
+            Supplier<Lookups> library) {
         this.loop = loop;
         this.model = model;
         checker = new Checker(model);
         links = new Link[serving.size()][connections];
+        viaLibrary = protocol == Protocol.LIBRARY ? new LibraryLink(loop, library.get(), model.dataset, checker) : null;
         for (int copy = 0; copy < links.length; copy++) {
             NodeConfig node = serving.get(copy);
-            if (protocol == Protocol.HTTP) {
+            if (viaLibrary != null) {
+                Arrays.fill(links[copy], viaLibrary);
+            } else if (protocol == Protocol.HTTP) {
                 Arrays.fill(
                         links[copy],
                         new HttpLink(
@@ -68,7 +76,8 @@ final class Reader {
     }
 
     /** Asks each of the copies until it has answered at the version. The listener is told once, when the last has. */
-    void sendToAll(int table, int[] copies, int[] keys, long version, Lookup.Listener listener) {
+    void sendToAll(int table, int[] holders, int[] keys, long version, Lookup.Listener listener) {
+        int[] copies = viaLibrary == null ? holders : Arrays.copyOf(holders, 1);
         Lookup.Listener last = new Lookup.Listener() {
             private int waiting = copies.length;
 

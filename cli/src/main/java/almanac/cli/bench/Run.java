@@ -1,5 +1,6 @@
 package almanac.cli.bench;
 
+import almanac.client.Lookups;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import io.netty.channel.EventLoop;
@@ -15,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster, its model, and the steps that benchmarks are made of: set up, upload, verify. The steps block. */
@@ -43,6 +45,7 @@ final class Run {
     private final List<Reader> readers = new ArrayList<>();
     private final Reader verifier;
     private final Path csvFolder;
+    private @Nullable Lookups library;
 
     Run(ClusterConfig cluster, Dataset.Shape shape, DataOptions data, EventLoops loops, Path csvFolder) {
         this.cluster = cluster;
@@ -70,9 +73,17 @@ final class Run {
     }
 
     Reader reader(EventLoop loop, Reader.Protocol protocol, int connections) {
-        Reader reader = new Reader(loop, cluster.with(Role.SERVE), credentials, model, protocol, connections);
+        Reader reader =
+                new Reader(loop, cluster.with(Role.SERVE), credentials, model, protocol, connections, this::library);
         readers.add(reader);
         return reader;
+    }
+
+    private synchronized Lookups library() {
+        if (library == null) {
+            library = LibraryLink.open(cluster);
+        }
+        return library;
     }
 
     void createTenants() throws InterruptedException {
@@ -204,6 +215,10 @@ final class Run {
             model.checkVersions(table);
         });
         readers.forEach(Reader::finish);
+        if (library != null) {
+            library.close();
+            library = null;
+        }
         return model.findings.checkedKeys() - before;
     }
 
