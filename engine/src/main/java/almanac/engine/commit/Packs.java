@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
-import almanac.engine.TableName;
 import almanac.engine.catalog.Claims;
-import almanac.engine.catalog.Pointer;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.PointerStore.SwapResult;
-import almanac.engine.serve.Pushes;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Signal;
@@ -19,9 +16,7 @@ import almanac.format.Address;
 import almanac.format.Encoder;
 import almanac.format.FileRef;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +53,6 @@ final class Packs {
         private final List<PointerStore.Swap> swaps = new ArrayList<>();
         private final List<CompletableFuture<SwapResult>> results = new ArrayList<>();
 
-        private final Map<TableName, Pointer> pointers = new LinkedHashMap<>();
-
         private Pack(Segment segment) {
             this.segment = segment;
             this.position = segment.bytes;
@@ -80,9 +73,8 @@ final class Packs {
             return inline.at(address);
         }
 
-        CompletableFuture<SwapResult> swapWhenSaved(TableName table, Draft.Placed placed) {
-            pointers.put(table, placed.pointer());
-            swaps.add(placed.swap());
+        CompletableFuture<SwapResult> swapWhenSaved(PointerStore.Swap swap) {
+            swaps.add(swap);
             results.add(new CompletableFuture<>());
             return results.getLast();
         }
@@ -91,7 +83,6 @@ final class Packs {
     private final Node node;
     private final Signal room = new Signal();
     private final Permits flights;
-    private final Pushes pushes;
     private final Signal saved = new Signal();
     private @Nullable Pack lastUnsaved;
     private @Nullable Segment segment;
@@ -100,7 +91,6 @@ final class Packs {
 
     Packs(Node node) {
         this.node = node;
-        this.pushes = new Pushes(node);
         this.flights = new Permits(node.scheduler(), IN_FLIGHT);
     }
 
@@ -160,7 +150,6 @@ final class Packs {
         }
         pack.segment.bytes += pack.size();
         room.raise();
-        pack.pointers.forEach((table, pointer) -> pushes.send(table, pointer, pack.bytes.array()));
         String name = ObjectNames.pack(pack.segment.claim.id(), pack.position);
         try {
             node.await(node.store().put(name, pack.bytes.toBytes(), ObjectStore.Lane.PROMPT));

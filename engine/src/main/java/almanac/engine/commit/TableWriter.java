@@ -154,7 +154,7 @@ final class TableWriter {
         draft.mergeSmallRuns(merges);
         Packs.Pack pack = packs.open();
         Draft.Placed placed = draft.placeIn(pack);
-        switch (node.await(pack.swapWhenSaved(name, placed))) {
+        switch (node.await(pack.swapWhenSaved(placed.swap()))) {
             case SwapResult.Applied(long revision) -> {
                 Versioned<Pointer> pointer =
                         new Versioned<>(Pointer.FAMILY, name.toString(), revision, placed.pointer());

@@ -63,7 +63,6 @@ public final class Copies {
     public void start() {
         node.catalog().onChange(this::changed);
         node.calls().answer(Staging.Stage.class, this::stage);
-        node.calls().answer(Pushes.Push.class, push -> Pushes.receive(node, push));
         node.calls().answer(Census.Ask.class, new Census(node, this, openFiles)::answer);
         node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
         Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);

@@ -34,7 +34,6 @@ public final class StoredFiles {
 
     private final ObjectStore store;
     private final ByteCache cache;
-    private final PushedParts pushed = new PushedParts();
     private final int smallBytes;
     /** Claims whose packs were found to be folded. Only a hint as to where to look first. */
     private final Set<Long> folded = ConcurrentHashMap.newKeySet();
@@ -123,11 +122,6 @@ public final class StoredFiles {
         }
     }
 
-    /** Keeps bytes that may come to be at an offset of a claim's segment. */
-    public void keepPushed(long claim, long offset, byte[] bytes) {
-        pushed.add(claim, offset, bytes);
-    }
-
     public void forget(FileRef file) {
         cache.remove(file.address());
     }
@@ -148,10 +142,6 @@ public final class StoredFiles {
 
     /** A segment is saved before its packs are deleted, so looking in this order can't miss both. */
     private CompletableFuture<byte[]> packed(Address.Packed at, int offset, int length, Lane lane) {
-        byte[] atHand = pushed.find(at.claim(), (long) at.pack() + offset, length);
-        if (atHand != null) {
-            return CompletableFuture.completedFuture(atHand);
-        }
         Supplier<CompletableFuture<byte[]>> fromSegment =
                 () -> store.get(ObjectNames.segment(at.claim()), (long) at.pack() + offset, length, lane)
                         .thenApply(bytes -> unlessGap(at, bytes));
