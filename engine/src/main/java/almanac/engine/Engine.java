@@ -63,10 +63,7 @@ public final class Engine {
         UploadLog log = new UploadLog(node, writes, quotas);
         builder = sorter == null
                 ? null
-                : new Builder(
-                        log,
-                        new Uploads(node, writes, log, history, sorter),
-                        new PartUploads(node, writes, log, sorter));
+                : new Builder(log, new Uploads(node, log, history, sorter), new PartUploads(node, writes, log, sorter));
     }
 
     /** Any thread. */

@@ -39,7 +39,7 @@ public final class UploadLog {
     public record ReportedRow(String key, Schema schema, Fate fate) {}
 
     private final Node node;
-    private final Writes writes;
+    private final UploadWrites writes;
     private final Quotas quotas;
     /** Files and parts on their way in, and uploads being built. */
     private final Shares slots = new Shares(MAX_RUNNING);
@@ -48,7 +48,7 @@ public final class UploadLog {
 
     public UploadLog(Node node, Writes writes, Quotas quotas) {
         this.node = node;
-        this.writes = writes;
+        this.writes = new UploadWrites(node, writes);
         this.quotas = quotas;
     }
 
@@ -109,6 +109,10 @@ public final class UploadLog {
     /** The uploads that this node is working on. */
     public int runningCount() {
         return running.size();
+    }
+
+    UploadWrites writes() {
+        return writes;
     }
 
     Shares slots() {

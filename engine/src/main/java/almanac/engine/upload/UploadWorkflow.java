@@ -10,7 +10,6 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
-import almanac.engine.commit.Writes;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.RowSorter;
@@ -48,7 +47,7 @@ final class UploadWorkflow {
     private static final long QUICK_ROUND_MILLIS = 50;
 
     private final Node node;
-    private final Writes writes;
+    private final UploadWrites writes;
     private final Quotas quotas;
     private final ObjectWriter objects;
     private final Staging staging;
@@ -59,7 +58,7 @@ final class UploadWorkflow {
     private int filesDone;
     private long roomBytes;
 
-    UploadWorkflow(Node node, Writes writes, Quotas quotas, Versioned<Upload> record) {
+    UploadWorkflow(Node node, UploadWrites writes, Quotas quotas, Versioned<Upload> record) {
         this.node = node;
         this.writes = writes;
         this.quotas = quotas;

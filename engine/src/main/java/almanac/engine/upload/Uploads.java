@@ -13,7 +13,6 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
-import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.port.MissingObjectException;
@@ -38,14 +37,12 @@ public final class Uploads {
     private record Restore(long version, long undo, UploadOptions options) {}
 
     private final Node node;
-    private final Writes writes;
     private final UploadLog log;
     private final History history;
     private final RowSorter sorter;
 
-    public Uploads(Node node, Writes writes, UploadLog log, History history, RowSorter sorter) {
+    public Uploads(Node node, UploadLog log, History history, RowSorter sorter) {
         this.node = node;
-        this.writes = writes;
         this.log = log;
         this.history = history;
         this.sorter = sorter;
@@ -138,7 +135,7 @@ public final class Uploads {
         String recordKey = Upload.FAMILY.key(Ids.text(draft.id()));
         node.claims().hold(recordKey);
         try {
-            Outcome outcome = writes.send(draft.table(), new Operation.OpenUpload(draft));
+            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft));
             if (outcome instanceof Outcome.Opened opened && opened.upload() == draft.id()) {
                 outcome = log.run(openedRecord(draft), workflow -> endOf(workflow, work));
             }
