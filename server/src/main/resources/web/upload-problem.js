@@ -55,7 +55,7 @@ export async function uploadProblem(error, file, options, retryWith) {
   return element(
     "div",
     { className: "note bad stack", role: "alert" },
-    element("h2", {}, line ? `Line ${number(line)} can't be read` : "The upload stopped"),
+    element("h2", {}, line && code === "invalid_csv" ? `Line ${number(line)} can't be read` : "The upload stopped"),
     element("p", {}, message),
     line && excerpt ? element("pre", {}, element("span", "muted", `${line}  `), brief(excerpt)) : null,
     buttons.length > 0 && element("div", "actions", ...buttons),

@@ -54,6 +54,13 @@ class UploadTest {
     }
 
     @Test
+    void aRepeatedKeyNamesBothOfTheFilesOwnLines() throws Exception {
+        almanac.write("twice.csv", FILE.replace("\nk9,", "\nk2,other\nk9,"));
+        Result result = almanac.run("upload acme/twice twice.csv --part-size 1").expect(Exit.REFUSED);
+        assertThat(result.err()).contains("twice.csv, line 20: ", "the one on line 6,");
+    }
+
+    @Test
     void aGzipFileThatWasCutShortIsRefused() throws Exception {
         almanac.write("whole.csv", FILE);
         Result result = almanac.run("upload acme/cut - --part-size 1 < <(gzip < whole.csv | head -c -20000)");

@@ -81,7 +81,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache. An upload
         // makes
         // gigabytes of garbage a second, and goes faster in memory that has been touched before.
-        String minorSeconds = onlyBuilds(node) ? "0.25" : "3";
+        String minorSeconds = onlyBuilds(node) ? "0.5" : "3";
         return List.of(
                 "-XX:+UseZGC",
                 "-Xms128m",

@@ -3,6 +3,7 @@ package almanac.cli.upload;
 import almanac.server.csv.Header;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -10,6 +11,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class LineMap {
     /** In every part, the header follows a {@code sep=} line. */
     private static final int HEADER_LINE = 2;
+
+    private static final Pattern LINE = Pattern.compile("line (\\d+)");
 
     private final Header header;
     private final long topLines;
@@ -30,15 +33,19 @@ final class LineMap {
         if (!error.has("line") || !IntStream.range(1, part).allMatch(rowLines::containsKey)) {
             return error;
         }
-        long inPart = error.required("line").asLong();
+        long line = fileLine(part, error.required("line").asLong());
+        String cause = error.path("message").asString("").replaceFirst("^(Part \\d+, line|Line) \\d+: ", "");
+        // A repeated key's message names an earlier row of the same part, and any other the header.
+        cause = error.has("key")
+                ? LINE.matcher(cause).replaceFirst(found -> "line " + fileLine(part, Long.parseLong(found.group(1))))
+                : cause.replaceAll("\\bline " + HEADER_LINE + "\\b", "line " + header.line());
+        return error.put("line", line).put("part", 1).put("message", "Line " + line + ": " + cause);
+    }
+
+    private long fileLine(int part, long inPart) {
         long before = IntStream.range(1, part)
                 .mapToLong(number -> rowLines.getOrDefault(number, 0L))
                 .sum();
-        long line = inPart <= topLines ? header.line() : header.firstRowLine() + before + inPart - topLines - 1;
-        String cause = error.path("message")
-                .asString("")
-                .replaceFirst("^(Part \\d+, line|Line) \\d+: ", "")
-                .replaceAll("\\bline " + HEADER_LINE + "\\b", "line " + header.line());
-        return error.put("line", line).put("part", 1).put("message", "Line " + line + ": " + cause);
+        return inPart <= topLines ? header.line() : header.firstRowLine() + before + inPart - topLines - 1;
     }
 }

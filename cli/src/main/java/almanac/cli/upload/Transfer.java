@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,6 +31,7 @@ final class Transfer {
     private final Pace pace;
     private final Progress progress;
     private final Meter meter = new Meter();
+    private @Nullable LineMap lineMap;
 
     Transfer(Table table, Source source, Map<String, String> query, Pace pace, Progress progress) {
         this.table = table;
@@ -58,9 +60,9 @@ final class Transfer {
     /** Sends the parts that are needed, and returns how many there are in all. */
     int sendParts(Upload upload, IntPredicate needed) throws IOException, InterruptedException {
         double sizeBytes = source.sizeBytes();
-        Dialect dialect = new Dialect(source.isGzip(), query.get("delimiter"), query.get("charset"));
-        try (Splitter splitter = new Splitter(source.stream(), dialect, pace.partBytes())) {
+        try (Splitter splitter = split()) {
             LineMap lines = splitter.lineMap();
+            lineMap = lines;
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
                 int parts =
@@ -80,13 +82,33 @@ final class Transfer {
         }
     }
 
-    UploadResult commit(Upload upload, int parts) throws InterruptedException {
+    UploadResult commit(Upload upload, int parts) throws IOException, InterruptedException {
         upload.startCommit(parts);
         return await(upload);
     }
 
-    UploadResult await(Upload upload) throws InterruptedException {
-        return upload.await(status -> progress.show(() -> describe(status)));
+    UploadResult await(Upload upload) throws IOException, InterruptedException {
+        try {
+            return upload.await(status -> progress.show(() -> describe(status)));
+        } catch (RefusedException refused) {
+            ObjectNode error = Failure.errorOf(refused);
+            throw error.has("line") ? new Failure(Exit.of(refused), lines().relocate(error)) : refused;
+        }
+    }
+
+    /** A resumed upload that had all its parts has not read the file. */
+    private LineMap lines() throws IOException {
+        if (lineMap == null) {
+            try (Splitter splitter = split()) {
+                lineMap = splitter.lineMap();
+            }
+        }
+        return lineMap;
+    }
+
+    private Splitter split() throws IOException {
+        Dialect dialect = new Dialect(source.isGzip(), query.get("delimiter"), query.get("charset"));
+        return new Splitter(source.stream(), dialect, pace.partBytes());
     }
 
     private static Failure refusal(String code, String message) {

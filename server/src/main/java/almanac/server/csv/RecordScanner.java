@@ -102,6 +102,10 @@ final class RecordScanner {
         return lines;
     }
 
+    int linesBeforeRecord() {
+        return linesBeforeRecord;
+    }
+
     String cell(int index) {
         return new String(text, starts[index], lengths[index], UTF_8);
     }

@@ -70,6 +70,10 @@ public final class RowReader {
         return scanner.lines();
     }
 
+    public int linesBeforeRow() {
+        return scanner.linesBeforeRecord();
+    }
+
     /** Where the key is in the text. */
     public int keyStart() {
         return starts[key];

@@ -2,7 +2,6 @@ package almanac.server.sort;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.port.RowSorter.Duplicates;
 import java.util.Arrays;
 
@@ -96,11 +95,7 @@ final class BucketSorter {
 
     private long choose(Bucket bucket, long earlier, long later) {
         if (duplicates == Duplicates.REFUSE && !bucket.identical((int) earlier, (int) later)) {
-            String key = new String(bucket.key((int) earlier), UTF_8);
-            throw ErrorCode.DUPLICATE_KEY
-                    .because("The key \"" + key + "\" is in several rows that differ. Remove all but one, or pass"
-                            + " duplicates=first or duplicates=last.")
-                    .with("key", key);
+            throw DuplicateLines.refusal(new String(bucket.key((int) earlier), UTF_8));
         }
         return duplicates == Duplicates.LAST ? later : earlier;
     }

@@ -271,7 +271,8 @@ final class CsvSource implements RowSorter.Source {
 
         private void parse(List<Slice> chunk) {
             count();
-            pipeline.add(chunk, small ? Runnable::run : lanes.bulk);
+            pipeline.add(
+                    chunk, small ? Runnable::run : lanes.bulk, part == 1 && input.bytes() <= DuplicateLines.KEPT_BYTES);
         }
 
         private void count() {

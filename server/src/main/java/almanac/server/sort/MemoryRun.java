@@ -19,13 +19,18 @@ final class MemoryRun implements Run {
     private final @Nullable Arena arena;
     private final MemorySegment records;
     private final long[] index;
+    /** For each record, the lines before it in the chunk; or empty. */
+    private final int[] lines;
+
     private final AtomicInteger users = new AtomicInteger(1);
+    private long firstLine;
 
     /** Copies the records. The caller is the first user. */
     @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
-    MemoryRun(byte[] grouped, long[] index) {
+    MemoryRun(byte[] grouped, long[] index, int[] lines) {
         int length = Run.bytes(index[SLOTS]);
         this.index = index;
+        this.lines = lines;
         arena = length > MAX_HEAP_BYTES ? Arena.ofShared() : null;
         records = arena == null
                 ? MemorySegment.ofArray(Arrays.copyOf(grouped, length))
@@ -42,7 +47,20 @@ final class MemoryRun implements Run {
     }
 
     long heldBytes() {
-        return records.byteSize() + INDEX_BYTES;
+        return records.byteSize() + INDEX_BYTES + (long) Integer.BYTES * lines.length;
+    }
+
+    /** Called before the run is shelved. */
+    void startAt(long line) {
+        firstLine = line;
+    }
+
+    boolean hasLines() {
+        return lines.length > 0;
+    }
+
+    long line(int row) {
+        return firstLine + lines[row];
     }
 
     @Override

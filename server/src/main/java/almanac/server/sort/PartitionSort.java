@@ -73,6 +73,10 @@ final class PartitionSort implements RowSorter.Sort {
         try {
             spills.forEach(spill -> runs.addAll(spill.shelf().retainRuns()));
             return new Partition(partition, runs).file();
+        } catch (AlmanacException e) {
+            throw e.code() == ErrorCode.DUPLICATE_KEY
+                    ? DuplicateLines.locate(e, runs, spills.getFirst().hash())
+                    : e;
         } finally {
             runs.forEach(Run::release);
         }

@@ -16,10 +16,12 @@ final class RunBuilder {
     private byte[] records = new byte[0];
     /** For each of them, its length above its slot. */
     private long[] placements = new long[1 << 10];
+    /** And the lines before it. */
+    private int[] lines = new int[placements.length];
     /** The records in order of slot. */
     private byte[] grouped = new byte[0];
 
-    Parsed build(List<Slice> chunk, RowReader.Columns columns, KeyHash hash) {
+    Parsed build(List<Slice> chunk, RowReader.Columns columns, KeyHash hash, boolean keepLines) {
         int length = join(chunk);
         RowReader reader = new RowReader(columns, text, length);
         long[] index = new long[Run.SLOTS + 1];
@@ -27,7 +29,9 @@ final class RunBuilder {
         for (int slot = 0; slot < Run.SLOTS; slot++) {
             index[slot + 1] += index[slot];
         }
-        return new Parsed(new MemoryRun(scatter(rows, index), index), reader.lines());
+        return new Parsed(
+                new MemoryRun(scatter(rows, index), index, keepLines ? scatterLines(rows, index) : new int[0]),
+                reader.lines());
     }
 
     /** The scanner needs one array that it may change. */
@@ -53,9 +57,11 @@ final class RunBuilder {
             }
             if (rows == placements.length) {
                 placements = Arrays.copyOf(placements, rows + rows / 2);
+                lines = Arrays.copyOf(lines, placements.length);
             }
             int slot = KeyHash.partition(hash.of(text, reader.keyStart(), reader.keyLength()), Run.SLOT_BITS);
             int length = reader.write(records, position) - position;
+            lines[rows] = reader.linesBeforeRow();
             placements[rows++] = (long) length << 32 | slot;
             slotSizes[slot + 1] += Run.oneRow(length);
             position += length;
@@ -78,5 +84,15 @@ final class RunBuilder {
             position += length;
         }
         return grouped;
+    }
+
+    private int[] scatterLines(int rows, long[] index) {
+        int[] ordered = new int[rows];
+        int[] next = new int[Run.SLOTS];
+        Arrays.setAll(next, slot -> Run.rows(index[slot]));
+        for (int row = 0; row < rows; row++) {
+            ordered[next[(int) placements[row]]++] = lines[row];
+        }
+        return ordered;
     }
 }

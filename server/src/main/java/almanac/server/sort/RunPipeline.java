@@ -47,14 +47,14 @@ final class RunPipeline {
         return result;
     }
 
-    void add(List<Slice> chunk, Executor lane) {
+    void add(List<Slice> chunk, Executor lane, boolean keepLines) {
         if (chunk.isEmpty()) {
             return;
         }
         int bytes = chunk.stream().mapToInt(Slice::length).sum();
         memory.countText(0, bytes);
         CompletableFuture<RunBuilder.Parsed> parsed =
-                CompletableFuture.supplyAsync(() -> BUILDERS.get().build(chunk, columns, hash), lane);
+                CompletableFuture.supplyAsync(() -> BUILDERS.get().build(chunk, columns, hash, keepLines), lane);
         shelved = shelved.thenCompose(before -> parsed.handle((run, failure) -> {
             if (failure != null) {
                 throw locate(failure, before);
@@ -86,6 +86,7 @@ final class RunPipeline {
             throw PartitionSort.tooLarge();
         }
         if (size > 0) {
+            parsed.run().startAt(before.nextLine());
             shelf.add(parsed.run());
         }
         return new Totals(

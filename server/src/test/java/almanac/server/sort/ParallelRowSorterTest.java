@@ -136,6 +136,18 @@ class ParallelRowSorterTest {
     }
 
     @Test
+    void aRepeatedKeyIsRefusedWithTheLinesOfTwoRowsThatDiffer() {
+        try (ParallelRowSorter sorter = new ParallelRowSorter(scratch, 8, 64 << 20)) {
+            String file = numbered(100_000) + "\nkey7,value\nx,\"two\nlines\"\nkey7,other\n";
+            AlmanacException refusal = refusal(() -> Uploads.table(sorter, body(file), PLAIN, Duplicates.REFUSE));
+            assertThat(refusal).hasMessageContaining("Line 100006: the row differs from the one on line 9,");
+            assertThat(refusal.problem().details())
+                    .containsEntry("line", 100_006L)
+                    .containsEntry("key", "key7");
+        }
+    }
+
+    @Test
     void aHeaderAloneGivesOneEmptyFile() {
         try (ParallelRowSorter sorter = new ParallelRowSorter(scratch, 2, TIGHT_BYTES)) {
             Sort sort = sorter.sort(List.of(spill(sorter, body("k,v"), PLAIN, 1)), Duplicates.REFUSE);
