@@ -56,21 +56,20 @@ final class Probe {
 
     void base(OpenLayer base) {
         int count = hashes.length;
+        MemorySegment[] files = new MemorySegment[count];
         long[] buckets = new long[count + 1];
+        for (int index = 0; index < count; index++) {
+            KeyedFile file = base.fileFor(hashes[index]);
+            files[index] = file.bytes();
+            buckets[index] = file.layout().indexSpan(hashes[index], hashes[index]);
+        }
+        touch(files, buckets, 1);
         for (int index = 0; index < count; index++) {
             buckets[index] = base.fileFor(hashes[index]).bucketSpan(hashes[index]);
         }
-        // Touches the ends and the middle of every bucket. The sum is stored only so that the compiler keeps the loads.
-        long touched = 0;
-        for (int index = 0; index < count; index++) {
-            MemorySegment bytes = base.fileFor(hashes[index]).bytes();
-            int start = KeyedFile.start(buckets[index]);
-            int length = KeyedFile.length(buckets[index]);
-            touched += KeyedFile.byteAt(bytes, start)
-                    + KeyedFile.byteAt(bytes, start + length / 2)
-                    + KeyedFile.byteAt(bytes, start + length);
-        }
-        buckets[count] = touched;
+        touch(files, buckets, 0);
+        touch(files, buckets, 2);
+        touch(files, buckets, 1);
         for (int index = 0; index < count && size <= maxBytes; index++) {
             if (spans[index] == UNDECIDED) {
                 long value = find(base.fileFor(hashes[index]), buckets[index], index);
@@ -89,6 +88,17 @@ final class Probe {
             spans[index] = Math.max(spans[index], KeyedFile.ABSENT);
         }
         return new Rows(Arrays.copyOf(cells, size), spans);
+    }
+
+    /** Loads the byte that lies so many halves into each span. The shorter this loop, the more misses are under way. */
+    private static void touch(MemorySegment[] files, long[] spans, int halves) {
+        int sum = 0;
+        for (int index = 0; index < files.length; index++) {
+            long span = spans[index];
+            sum += KeyedFile.byteAt(files[index], KeyedFile.start(span) + (KeyedFile.length(span) >> 1) * halves);
+        }
+        // Stored only so that the compiler keeps the loads.
+        spans[files.length] += sum;
     }
 
     private long find(KeyedFile file, long bucket, int index) {
