@@ -18,7 +18,7 @@ public interface Scheduler {
     /** Runs heavy work on other threads. The work touches only immutable data, or data handed over to it. */
     <T> CompletableFuture<T> compute(Supplier<T> work);
 
-    /** Completes after the delay. Cancelling it frees the timer. */
+    /** Completes after the delay. Completing it early frees the timer; so does cancelling, which costs a stack trace. */
     CompletableFuture<Void> timer(long millis);
 
     /** A clock that never jumps. Its zero means nothing. */
@@ -41,7 +41,7 @@ public interface Scheduler {
         if (!future.isDone()) {
             CompletableFuture<Void> timer = timer(millis);
             await(CompletableFuture.anyOf(future.handle((_, _) -> true), timer));
-            timer.cancel(false);
+            timer.complete(null);
         }
         return future.isDone();
     }

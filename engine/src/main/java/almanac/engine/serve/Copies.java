@@ -138,16 +138,28 @@ public final class Copies {
     }
 
     private void changed(String key) {
-        if (following && (key.startsWith(Pointer.FAMILY.prefix()) || key.startsWith(Placement.FAMILY.prefix()))) {
-            follow(TableName.parse(key.substring(key.indexOf('/') + 1)));
+        boolean placed = key.startsWith(Placement.FAMILY.prefix());
+        if (following && (placed || key.startsWith(Pointer.FAMILY.prefix()))) {
+            follow(TableName.parse(key.substring(key.indexOf('/') + 1)), placed);
         }
     }
 
     private void follow(TableName name) {
+        follow(name, true);
+    }
+
+    /** Every commit comes through here, so it reads the mirror as little as it can. */
+    private void follow(TableName name, boolean placementChanged) {
         Copy copy = copies.get(name);
-        if (copy == null && wanted(name) != null) {
+        boolean holds = (!placementChanged && copy != null && copy.wanted != null)
+                || node.placement(name).holders().contains(node.id());
+        Versioned<Pointer> wanted = holds ? existing(name) : null;
+        if (copy == null && wanted != null) {
             copy = new Copy(name);
             copies.put(name, copy);
+        }
+        if (copy != null) {
+            copy.wanted = wanted;
         }
         if (copy != null && behind.add(copy)) {
             copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, mirrorAsOfMillis);
@@ -156,17 +168,13 @@ public final class Copies {
         }
     }
 
-    /** The pointer that this node should have a copy at, or null if it should have none. */
-    private @Nullable Versioned<Pointer> wanted(TableName name) {
-        if (!node.placement(name).holders().contains(node.id())) {
-            return null;
-        }
+    private @Nullable Versioned<Pointer> existing(TableName name) {
         Versioned<Pointer> pointer = node.pointer(name);
         return pointer.value() != null && pointer.get().exists() ? pointer : null;
     }
 
     private void catchUp(Copy copy) {
-        for (Versioned<Pointer> target = wanted(copy.name); ; target = wanted(copy.name)) {
+        for (Versioned<Pointer> target = copy.wanted; ; target = copy.wanted) {
             if (target == null) {
                 copies.remove(copy.name);
                 unload(copy);
@@ -191,7 +199,7 @@ public final class Copies {
 
     private boolean propagate(Copy copy) {
         long asOf = mirrorAsOfMillis;
-        Versioned<Pointer> target = wanted(copy.name);
+        Versioned<Pointer> target = copy.wanted;
         return target == null
                 || Tasks.attempt("propagate", () -> {
                     new PropagationWorkflow(node, openFiles, copy, target.get()).run();

@@ -1,6 +1,8 @@
 package almanac.engine.serve;
 
 import almanac.engine.TableName;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Signal;
 import almanac.format.Base;
 import almanac.format.FileRef;
@@ -27,6 +29,10 @@ final class Copy {
 
     /** Keys that the tenant has paid for ahead. A lost update only lets a few more through. */
     int prepaidKeys;
+
+    /** The pointer in the mirror that the copy should be at, or null if this node should have no copy. */
+    @Nullable
+    Versioned<Pointer> wanted;
 
     long generation;
 
