@@ -33,10 +33,10 @@ public record Base(
         return new Base(atVersion, replacedAt, columns, FileSet.EMPTY, past, oldestFrom(atVersion));
     }
 
-    /** The base after an upload, a restore or (without a schema) a drop. It remembers {@code keep} earlier ones. */
+    /** The base after an upload, a restore or (without a schema) a drop. It remembers {@code keep} earlier ones. An empty base needs nothing kept, so it displaces none. */
     public Base replace(long atVersion, long revision, @Nullable Schema columns, FileSet data, int keep) {
         List<Past> earlier = new ArrayList<>(past);
-        if (schema != null) {
+        if (!files.isEmpty()) {
             earlier.addFirst(new Past(version, owner(), revision));
         }
         long oldest = oldestFrom(atVersion);

@@ -27,13 +27,17 @@ public final class Cells {
         return cells;
     }
 
-    /** A quoted ETag that depends on the row's content alone, so no upload or compaction changes it by itself. */
+    /** A quoted ETag that depends on the row's content alone: no upload, compaction or order of columns changes it. */
     public static String etag(Schema schema, List<String> cells) {
-        long hash = Hashing.xxh3_64()
-                .hashStream()
-                .putOrderedIterable(schema.columns(), (text, sink) -> sink.putString(text))
-                .putOrderedIterable(cells, (text, sink) -> sink.putString(text))
-                .getAsLong();
-        return '"' + HexFormat.of().toHexDigits(hash) + '"';
+        long sum = 0;
+        for (int column = 0, cell = 0; column < schema.columns().size(); column++) {
+            String value = column == schema.keyIndex() ? "" : cells.get(cell++);
+            sum += Hashing.xxh3_64()
+                    .hashStream()
+                    .putString(schema.columns().get(column))
+                    .putString(value)
+                    .getAsLong();
+        }
+        return '"' + HexFormat.of().toHexDigits(sum) + '"';
     }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Enters a batch of row edits in a draft. The requests that pass share one version. */
@@ -73,10 +74,12 @@ final class RowEdits {
                 }
             }
         }
+        // The rows are read meanwhile, since both may take round trips to the store.
+        CompletableFuture<Map<Key, Value>> rows = rowKeys.isEmpty()
+                ? CompletableFuture.completedFuture(Map.of())
+                : node.scheduler().spawn(() -> node.layers().find(table.layers(), rowKeys, ObjectStore.Lane.PROMPT));
         draft.readOutcomes(idempotencyKeys);
-        if (!rowKeys.isEmpty()) {
-            saved = node.layers().find(table.layers(), rowKeys, ObjectStore.Lane.PROMPT);
-        }
+        saved = node.await(rows);
     }
 
     /** Throws the refusal of the first edit that fails. */

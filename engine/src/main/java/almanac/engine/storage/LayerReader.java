@@ -19,12 +19,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the merge rule to layers that are in the store: for given keys, or for a slice. */
 public final class LayerReader {
     private static final int PROBES_AT_ONCE = 4096;
     /** Two ranged gets cost about as much as reading this much more of a whole file. */
     private static final int PROBE_BYTES = 16 << 10;
+
+    /** A key's value in one layer, or null if the layer lacks it. */
+    private record Probe(Layer.Kind kind, Key key, CompletableFuture<byte @Nullable []> value) {}
 
     private final Scheduler scheduler;
     private final StoredFiles files;
@@ -49,10 +53,17 @@ public final class LayerReader {
         }
         List<Key> open = new ArrayList<>(keys);
         Collections.sort(open);
+        // Edits wait on the prompt lane, so it probes all layers at once, though a newer one may make a read needless.
+        List<Probe> probes = new ArrayList<>();
         for (Layer layer : layers) {
-            findIn(layer, open, lane, found);
-            open.removeIf(found::containsKey);
+            findIn(layer, open, lane, probes, found);
+            if (lane == Lane.BULK
+                    || probes.stream().allMatch(probe -> probe.value().isDone())) {
+                settle(probes, found);
+                open.removeIf(found::containsKey);
+            }
         }
+        settle(probes, found);
         return found;
     }
 
@@ -69,52 +80,51 @@ public final class LayerReader {
     }
 
     /** The keys are sorted, so those of one file are adjacent. */
-    private void findIn(Layer layer, List<Key> keys, Lane lane, Map<Key, Value> found) {
-        List<Key> probes = new ArrayList<>();
+    private void findIn(Layer layer, List<Key> keys, Lane lane, List<Probe> probes, Map<Key, Value> found) {
         for (int from = 0, to = 0; from < keys.size(); from = to) {
             FileRef file = layer.files().fileFor(keys.get(from).hash());
             while (to < keys.size()
                     && layer.files().fileFor(keys.get(to).hash()).equals(file)) {
                 to++;
             }
-            if (files.isSmall(file) || (lane == Lane.BULK && (long) (to - from) * PROBE_BYTES > file.length())) {
-                KeyedFile whole = KeyedFile.of(scheduler.await(files.read(file, lane)));
-                for (Key key : keys.subList(from, to)) {
-                    byte[] value = whole.get(key.hash(), key.bytes());
-                    if (value != null) {
-                        found.put(key, new Value(layer.kind(), value));
-                    }
+            boolean readWhole =
+                    files.isSmall(file) || (lane == Lane.BULK && (long) (to - from) * PROBE_BYTES > file.length());
+            KeyedFile whole = readWhole ? KeyedFile.of(scheduler.await(files.read(file, lane))) : null;
+            for (Key key : keys.subList(from, to)) {
+                if (whole == null) {
+                    probes.add(new Probe(layer.kind(), key, probe(layer, file, key, lane)));
+                } else if (whole.get(key.hash(), key.bytes()) instanceof byte[] value) {
+                    probes.add(new Probe(layer.kind(), key, CompletableFuture.completedFuture(value)));
                 }
-            } else {
-                probes.addAll(keys.subList(from, to));
+                if (probes.size() >= PROBES_AT_ONCE) {
+                    settle(probes, found);
+                }
             }
-        }
-        for (int from = 0; from < probes.size(); from += PROBES_AT_ONCE) {
-            probe(layer, probes.subList(from, Math.min(probes.size(), from + PROBES_AT_ONCE)), lane, found);
         }
     }
 
-    private void probe(Layer layer, List<Key> keys, Lane lane, Map<Key, Value> found) {
-        List<CompletableFuture<byte[]>> buckets = new ArrayList<>();
-        for (Key key : keys) {
-            long hash = key.hash();
-            FileRef file = layer.files().fileFor(hash);
-            FileLayout layout = layer.layoutOf(file);
-            long mask = FileLayout.filterMask(hash);
-            CompletableFuture<Long> filter = layer.kind().filtered()
-                    ? files.filterWord(file, layout, hash, lane)
-                    : CompletableFuture.completedFuture(mask);
-            buckets.add(filter.thenCompose(word -> (word & mask) == mask
-                    ? files.records(file, layout, hash, hash, lane)
-                    : CompletableFuture.completedFuture(new byte[0])));
-        }
-        for (int index = 0; index < keys.size(); index++) {
-            byte[] value = KeyedFile.valueIn(
-                    scheduler.await(buckets.get(index)), keys.get(index).bytes());
+    /** The probes are listed newest layer first, so the first value of a key is the one that counts. */
+    private void settle(List<Probe> probes, Map<Key, Value> found) {
+        for (Probe probe : probes) {
+            byte[] value = scheduler.await(probe.value());
             if (value != null) {
-                found.put(keys.get(index), new Value(layer.kind(), value));
+                found.putIfAbsent(probe.key(), new Value(probe.kind(), value));
             }
         }
+        probes.clear();
+    }
+
+    private CompletableFuture<byte @Nullable []> probe(Layer layer, FileRef file, Key key, Lane lane) {
+        long hash = key.hash();
+        FileLayout layout = layer.layoutOf(file);
+        long mask = FileLayout.filterMask(hash);
+        CompletableFuture<Long> filter = layer.kind().filtered()
+                ? files.filterWord(file, layout, hash, lane)
+                : CompletableFuture.completedFuture(mask);
+        return filter.thenCompose(word -> (word & mask) == mask
+                        ? files.records(file, layout, hash, hash, lane)
+                        : CompletableFuture.completedFuture(new byte[0]))
+                .thenApply(records -> KeyedFile.valueIn(records, key.bytes()));
     }
 
     private CompletableFuture<Fragment> fragment(Layer layer, FileRef file, long firstHash, long lastHash, Lane lane) {
