@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class BaseTest {
     private static final Schema SCHEMA = new Schema(List.of("k"), 0);
     private static final FileSet DATA =
-            new FileSet(List.of(new FileRef(new Address.Stored(Address.Kind.BASE, 7, 0), 100, 0, 1)));
+            new FileSet(List.of(new FileRef(new Address.Stored(Address.Kind.BASE, 7, 0), 100, 0, 1, 0)));
 
     @Test
     void onlyUploadsPushAnUploadOutOfTheHistory() {
