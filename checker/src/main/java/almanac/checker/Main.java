@@ -56,6 +56,12 @@ public final class Main {
                             defaultValue = "SEPARATE",
                             description = "13 processes (SEPARATE), or 3 with every role (COMBINED).")
                     Layout layout,
+            @Option(
+                            names = "--edit-factor",
+                            defaultValue = "1",
+                            paramLabel = "N",
+                            description = "Multiplies the rate of edits.")
+                    int editFactor,
             @Option(names = "--tls", description = "Encrypt every connection.") boolean tls,
             @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A further setting of the cluster.")
                     @Nullable
@@ -90,13 +96,27 @@ public final class Main {
             settings.forEach(setting -> options.add("--set=" + setting));
         }
         Path file = runLocally(
-                folder, layout, options, seed, kinds == null ? Kind.ROUND : kinds, faults, Duration.ofSeconds(seconds));
+                folder,
+                layout,
+                options,
+                seed,
+                editFactor,
+                kinds == null ? Kind.ROUND : kinds,
+                faults,
+                Duration.ofSeconds(seconds));
         return verify(List.of(file));
     }
 
     /** Returns the record. Retention is short, so that cleaning runs, but outcomes outlast any fault. */
     static Path runLocally(
-            Path folder, Layout layout, List<String> given, long seed, List<Kind> kinds, int faults, Duration limit)
+            Path folder,
+            Layout layout,
+            List<String> given,
+            long seed,
+            int editFactor,
+            List<Kind> kinds,
+            int faults,
+            Duration limit)
             throws IOException, InterruptedException {
         Path almanac = Path.of(System.getProperty("almanac.home"), "bin", "almanac");
         Path file = folder.resolve("record.jsonl");
@@ -107,7 +127,7 @@ public final class Main {
         options.addAll(given);
         try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options);
                 Recorder recorder = new Recorder(file);
-                Workload workload = new Workload(local::cluster, recorder, seed)) {
+                Workload workload = new Workload(local::cluster, recorder, seed, editFactor)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));
             workload.start();
             new Nemesis(local, workload, recorder, seed).run(kinds, faults, limit);
@@ -142,7 +162,7 @@ public final class Main {
             throws IOException, InterruptedException {
         Cluster nodes = Cluster.read(cluster);
         try (Recorder recorder = new Recorder(file);
-                Workload workload = new Workload(() -> nodes, recorder, seed)) {
+                Workload workload = new Workload(() -> nodes, recorder, seed, 1)) {
             workload.start();
             for (long second = 0; second < seconds && (stopFile == null || !Files.exists(stopFile)); second++) {
                 Thread.sleep(1000);

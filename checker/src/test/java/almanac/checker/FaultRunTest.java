@@ -31,6 +31,7 @@ class FaultRunTest {
                 Layout.COMBINED,
                 List.of("--port=" + freePorts()),
                 1,
+                1,
                 kinds,
                 kinds.size(),
                 Duration.ofHours(1));

@@ -5,7 +5,6 @@ import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http;
 import almanac.checker.workload.Http.Message;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -98,6 +96,14 @@ public final class LocalCluster implements AutoCloseable {
             if (Files.exists(file())) {
                 cluster = adopt();
             }
+        }
+    }
+
+    /** Kills one of the operator's commands unless it has ended by then. The next command takes over what it started. */
+    void interrupt(Duration after, String... words) throws IOException, InterruptedException {
+        Process process = launch(words(List.of(words), List.of("--dir=" + home)));
+        if (!process.waitFor(after)) {
+            process.destroyForcibly().waitFor();
         }
     }
 
@@ -204,22 +210,33 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void almanac(List<String> command, List<String> more) throws IOException, InterruptedException {
-        run(Stream.of(List.of(almanac.toString()), command, more)
+        run(words(command, more));
+    }
+
+    private List<String> words(List<String> command, List<String> more) {
+        return Stream.of(List.of(almanac.toString()), command, more)
                 .flatMap(List::stream)
-                .toList());
+                .toList();
     }
 
     void run(List<String> command) throws IOException, InterruptedException {
-        Path output = folder.resolve("logs/command.log");
+        Process process = launch(command);
+        if (!process.waitFor(COMMAND_LIMIT) || process.exitValue() != 0) {
+            process.destroyForcibly();
+            throw new BrokenClusterException(String.join(" ", command) + " failed:\n" + Files.readString(output()));
+        }
+    }
+
+    private Process launch(List<String> command) throws IOException {
         ProcessBuilder builder =
-                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.to(output.toFile()));
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output().toFile());
         // Or else this cluster would become the one that the user's own commands find.
         builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
-        Process process = builder.start();
-        if (!process.waitFor(COMMAND_LIMIT.toSeconds(), TimeUnit.SECONDS) || process.exitValue() != 0) {
-            process.destroyForcibly();
-            throw new BrokenClusterException(String.join(" ", command) + " failed:\n" + Files.readString(output));
-        }
+        return builder.start();
+    }
+
+    private Path output() {
+        return folder.resolve("logs/command.log");
     }
 
     /** Also ends a command that is under way, and the nodes that it has started. */

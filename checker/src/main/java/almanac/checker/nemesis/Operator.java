@@ -5,6 +5,7 @@ import almanac.checker.record.Recorder;
 import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 
@@ -51,16 +52,26 @@ final class Operator {
         local.operate("cluster", "drain", "--cancel", node.id());
     }
 
-    /** Adds a node and removes an older one, which is sometimes dead by then. */
+    /** Adds a node like an older one and removes that, which is sometimes dead by then. */
     private void replace(String role) throws IOException, InterruptedException {
         Node old = local.oneOf(random, role);
-        command("add-" + role, List.of(), "cluster", "add", role);
+        String roles = String.join(",", old.roles());
+        int before = local.cluster().nodes().size();
+        if (random.nextInt(3) == 0) {
+            long start = recorder.nowMicros();
+            local.interrupt(Duration.ofMillis(random.nextInt(1000, 20_000)), "cluster", "add", roles);
+            local.operate("cluster", "restart", "--changed");
+            Nemesis.note(recorder, "interrupted-add-" + roles, List.of(), start);
+        }
+        if (local.cluster().nodes().size() == before) {
+            command("add-" + roles, List.of(), "cluster", "add", roles);
+        }
         Nemesis.awaitWhole(local, recorder, true);
         boolean dead = random.nextInt(3) == 0;
         if (dead) {
             local.kill(List.of(old));
         }
-        command((dead ? "remove-dead-" : "remove-") + role, List.of(old), "cluster", "remove", old.id());
+        command((dead ? "remove-dead-" : "remove-") + roles, List.of(old), "cluster", "remove", old.id());
     }
 
     private void backUp() throws IOException, InterruptedException {

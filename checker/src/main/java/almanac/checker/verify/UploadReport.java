@@ -18,7 +18,7 @@ final class UploadReport {
     private final Merge merge;
     private final Set<Line> required = new HashSet<>();
 
-    /** A deletion of a row that the previous file lacked, and a patched row in which the file changes no edited cell. */
+    /** Edits that left things as the previous file had them: a deletion, or a put's cell in a row that was patched since. */
     private final Set<Line> optional = new HashSet<>();
 
     private record Line(String kind, String key, long beforeHash, long afterHash) {}
@@ -44,7 +44,11 @@ final class UploadReport {
                 optional.add(line(OVERWRITTEN, key));
             }
         } else if (changed(key)) {
-            (merge.racing(key).isEmpty() || losesEditedCell(key) ? required : optional).add(line(OVERWRITTEN, key));
+            if (merge.racing(key).isEmpty() || losesEditedCell(key)) {
+                required.add(line(OVERWRITTEN, key));
+            } else if (model.writes(merge.base(), key).values().stream().anyMatch(Written::whole)) {
+                optional.add(line(OVERWRITTEN, key));
+            }
         } else if (merge.racing(key).isEmpty() && !Objects.equals(merge.left(key), fresh)) {
             required.add(line(KEPT, key));
         }

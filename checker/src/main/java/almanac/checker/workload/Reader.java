@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads a table in every way that the API offers. */
 final class Reader {
-    private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(20);
 
     private final Session session;
@@ -34,21 +34,26 @@ final class Reader {
         this.library = library;
     }
 
-    void lookup(RandomGenerator random) {
-        Route route = Session.pick(random, List.of(Route.values()));
+    /** @param early whether it may ask for a version that is yet to come */
+    static Lookup anyLookup(RandomGenerator random, Session session, Route route, boolean early) {
         List<String> keys = new ArrayList<>(List.of(Editor.anyKey(random)));
-        for (int more = route == Route.ROW ? 0 : random.nextInt(8); more > 0; more--) {
+        for (int more = route == Route.ROW ? 0 : random.nextInt(random.nextInt(100) == 0 ? 300 : 8); more > 0; more--) {
             keys.add(more % 3 == 0 ? DataFile.key(random.nextInt(session.profile.fileSpan())) : Editor.anyKey(random));
         }
         long minVersion = switch (random.nextInt(20)) {
-            case 0 -> session.newestVersion() + 1;
+            case 0 -> session.newestVersion() + (early ? 1 : 0);
             case 1, 2, 3, 4, 5, 6 -> session.newestVersion();
             default -> 0;
         };
-        Node node = route == Route.RESP || random.nextBoolean()
+        return new Lookup(keys, minVersion, route);
+    }
+
+    void lookup(RandomGenerator random) {
+        Route route = Session.pick(random, List.of(Route.ROW, Route.KEYS, Route.CLIENT_HTTP, Route.CLIENT_RESP));
+        Node node = random.nextBoolean()
                 ? Session.pick(random, session.cluster().withRole("serve"))
                 : session.anyNode(random);
-        lookup(node, Step.READ, new Lookup(keys, minVersion, route));
+        lookup(node, Step.READ, anyLookup(random, session, route, true));
     }
 
     Call lookup(Node node, Step step, Lookup lookup) {
@@ -57,30 +62,14 @@ final class Reader {
                 String path = session.rowPath(lookup.keys().getFirst()) + "?min_version=" + lookup.minVersion();
                 yield session.http.send(node, Message.of("GET", path), LOOKUP_TIMEOUT);
             }
-            case KEYS ->
-                session.http.send(node, Message.of("POST", session.path() + "/lookup", body(lookup)), LOOKUP_TIMEOUT);
-            case TABLES -> amongTables(node, lookup);
-            case RESP -> Resp.lookup(node, session.http, session.tenant + "/" + session.profile.table(), lookup);
+            case KEYS -> {
+                Map<String, Object> body = Map.of("keys", lookup.keys(), "min_version", lookup.minVersion());
+                yield session.http.send(node, Message.of("POST", session.path() + "/lookup", body), LOOKUP_TIMEOUT);
+            }
             case CLIENT_HTTP -> library.lookupOverHttp(lookup);
             case CLIENT_RESP -> library.lookupOverResp(lookup);
+            case TABLES, RESP -> throw new IllegalArgumentException("That route takes batches: " + lookup);
         });
-    }
-
-    private static Map<String, Object> body(Lookup lookup) {
-        return new HashMap<>(Map.of("keys", lookup.keys(), "min_version", lookup.minVersion()));
-    }
-
-    private Reply amongTables(Node node, Lookup lookup) {
-        Map<String, Object> body = body(lookup);
-        body.putAll(Map.of("tenant", session.tenant, "table", session.profile.table()));
-        Message message = Message.of("POST", "/v1/lookup", Map.of("lookups", List.of(body)));
-        Reply reply = session.http.send(node, message, LOOKUP_TIMEOUT);
-        if (reply.status() != 200) {
-            return reply;
-        }
-        JsonNode result = reply.json().path("results").path(0);
-        return new Reply(
-                result.has("error") ? Resp.status(result.at("/error/code").asString("")) : 200, result);
     }
 
     void scan(RandomGenerator random) {

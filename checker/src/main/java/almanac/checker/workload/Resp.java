@@ -3,7 +3,6 @@ package almanac.checker.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.checker.record.Json;
-import almanac.checker.record.Request.Lookup;
 import almanac.checker.workload.Http.Reply;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,27 +19,31 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One lookup over the Redis protocol, with its reply put into the shape of HTTP's. */
+/** Pipelined lookups over the Redis protocol, with their replies put into the shape of HTTP's. */
 final class Resp {
     private static final int TIMEOUT_MILLIS = 3000;
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     private Resp() {}
 
-    static Reply lookup(Cluster.Node node, Http http, String table, Lookup lookup) {
-        List<String> words = new ArrayList<>(List.of("LOOKUP", table, Long.toString(lookup.minVersion())));
-        words.addAll(lookup.keys());
+    static List<Reply> lookups(Cluster.Node node, Http http, List<List<String>> commands) {
+        List<Reply> replies = new ArrayList<>();
+        StringBuilder text = new StringBuilder(command(List.of("AUTH", http.token)));
+        commands.forEach(words -> text.append(command(words)));
         boolean encrypted = node.url().getScheme().equals("https");
         try (Socket socket = encrypted ? http.tls.getSocketFactory().createSocket() : new Socket()) {
             socket.connect(new InetSocketAddress(node.url().getHost(), node.respPort()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);
-            socket.getOutputStream().write((command(List.of("AUTH", http.token)) + command(words)).getBytes(UTF_8));
+            socket.getOutputStream().write(text.toString().getBytes(UTF_8));
             DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
             JsonNode greeting = read(input);
-            return reply(greeting.has("error") ? greeting : read(input));
+            while (replies.size() < commands.size()) {
+                replies.add(reply(greeting.has("error") ? greeting : read(input)));
+            }
         } catch (IOException e) {
-            return Reply.none(e);
+            replies.addAll(Collections.nCopies(commands.size() - replies.size(), Reply.none(e)));
         }
+        return replies;
     }
 
     /** The status that HTTP gives for an error's code, as far as the checks tell them apart. */

@@ -77,7 +77,10 @@ final class Session {
 
     Call call(Node node, String key, Step step, Request request, Function<Node, Reply> attempt) {
         long start = recorder.nowMicros();
-        Reply reply = attempt.apply(node);
+        return record(node, key, step, request, start, attempt.apply(node));
+    }
+
+    Call record(Node node, String key, Step step, Request request, long start, Reply reply) {
         long end = recorder.nowMicros();
         Call call = new Call(profile.table(), key, step, node.id(), start, end, reply.status(), request, reply.json());
         newestVersion.accumulateAndGet(call.version(), Math::max);

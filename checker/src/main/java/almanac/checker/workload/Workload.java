@@ -38,6 +38,7 @@ public final class Workload implements AutoCloseable {
     private final Lookups client;
     private final SplittableRandom seeds;
     private final String tenant;
+    private final int editFactor;
     private final List<Clients> tables = new ArrayList<>();
     private volatile Schedule load = new Schedule();
     private volatile boolean spareCopies;
@@ -45,8 +46,12 @@ public final class Workload implements AutoCloseable {
 
     private record Clients(Session session, Writes writes, Reader reader, Listings listings, Uploader uploader) {}
 
-    /** @param current the cluster's nodes at any moment */
-    public Workload(Supplier<Cluster> current, Recorder recorder, long seed) {
+    /**
+     * @param current the cluster's nodes at any moment
+     * @param editFactor multiplies the rate of edits
+     */
+    public Workload(Supplier<Cluster> current, Recorder recorder, long seed, int editFactor) {
+        this.editFactor = editFactor;
         this.cluster = current;
         Cluster cluster = current.get();
         ClientOptions options = ClientOptions.DEFAULT.withTls(cluster.tls());
@@ -111,13 +116,17 @@ public final class Workload implements AutoCloseable {
     }
 
     private void startLoad() {
+        every(50, 32, new Batches(tables.stream().map(Clients::session).toList())::send);
         for (Clients table : tables) {
             Profile profile = table.session().profile;
             Reader reader = table.reader();
-            every(profile.editMillis(), 24, new Editor(table.session(), table.writes(), reader)::edit);
+            every(
+                    Math.ceilDiv(profile.editMillis(), editFactor),
+                    24,
+                    new Editor(table.session(), table.writes(), reader)::edit);
             every(profile.uploadMillis(), 2, table.uploader()::change);
             every(300, 4, table.writes()::repeat);
-            every(30, 32, reader::lookup);
+            every(50, 32, reader::lookup);
             every(profile.stages() ? 10_000 : 4000, 1, reader::scan);
             every(500, 1, table.listings()::follow);
             every(4000, 1, table.listings()::commits);
