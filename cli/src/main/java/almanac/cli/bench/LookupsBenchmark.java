@@ -3,6 +3,7 @@ package almanac.cli.bench;
 import almanac.cli.bench.Reader.Protocol;
 import almanac.engine.Role;
 import almanac.server.config.NodeConfig;
+import almanac.server.node.Footprint;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -99,7 +100,8 @@ final class LookupsBenchmark extends Benchmark {
         run.deleteHotFile(0);
         int copy = run.placement.copiesOf(Dataset.HOT)[0];
         NodeConfig node = run.cluster.with(Role.SERVE).get(copy);
-        double bytesPerRow = (double) run.usage.disk(node).bytes() / data.rows;
+        double bytesPerRow =
+                (double) Footprint.of(run.usage.cluster().folderOf(node)).bytes() / data.rows;
         if (bytesPerRow > 0) {
             report.line("copy", "%.2f bytes a row in the files that %s maps", bytesPerRow, node.id());
             report.figure("bytes_per_row", bytesPerRow);

@@ -17,19 +17,18 @@ import java.util.stream.Collectors;
 
 /** A soak's samples: the latencies, and each role's memory and disk. Each goes to a CSV file as soon as it is taken. */
 final class SoakLog {
-    private static final String HEAP_METRIC = "jvm_gc_live_data_size_bytes";
+
     private static final int METRICS_TIMEOUT_SECONDS = 2;
 
     private record Quantity(Kind kind, String name) {}
 
-    private final Usage usage;
     private final Path file;
     private final Map<NodeConfig, HttpNode> nodes = new LinkedHashMap<>();
     private final Map<Quantity, Curve> curves = new LinkedHashMap<>();
     private final List<Double> seconds = new ArrayList<>();
 
     SoakLog(Run run, Path file) {
-        this.usage = run.usage;
+
         this.file = file;
         EventLoop loop = run.loops.create("metrics");
         run.cluster.nodes().forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.credentials, 1)));
@@ -65,7 +64,7 @@ final class SoakLog {
                 APPEND);
     }
 
-    private Map<Quantity, Double> measure(Timings.Window window) throws IOException {
+    private Map<Quantity, Double> measure(Timings.Window window) {
         Map<Quantity, Double> sample = new LinkedHashMap<>();
         sample.put(new Quantity(Kind.LOOKUP_LATENCY, "replaced"), p99(window, Series.LOOKUP_REPLACED));
         sample.put(new Quantity(Kind.LOOKUP_LATENCY, "others"), p99(window, Series.LOOKUP_OTHERS));
@@ -79,11 +78,13 @@ final class SoakLog {
         for (Map.Entry<NodeConfig, HttpNode> entry : nodes.entrySet()) {
             NodeConfig node = entry.getKey();
             String role = Usage.roleOf(node);
-            Usage.Disk disk = usage.disk(node);
-            sample.merge(new Quantity(Kind.HEAP, role), known(heapBytes(entry.getValue())) / 1e6, Double::sum);
-            sample.merge(new Quantity(Kind.ANONYMOUS, role), known(usage.anonymousBytes(node)) / 1e6, Double::sum);
-            sample.merge(new Quantity(Kind.DISK, role), known(disk.bytes()) / 1e6, Double::sum);
-            sample.merge(new Quantity(Kind.FILES, role), known(disk.files()), Double::sum);
+            String metrics = metrics(entry.getValue());
+            sample.merge(
+                    new Quantity(Kind.HEAP, role), gauge(metrics, "jvm_gc_live_data_size_bytes") / 1e6, Double::sum);
+            sample.merge(
+                    new Quantity(Kind.ANONYMOUS, role), gauge(metrics, "almanac_anonymous_bytes") / 1e6, Double::sum);
+            sample.merge(new Quantity(Kind.DISK, role), gauge(metrics, "almanac_folder_bytes") / 1e6, Double::sum);
+            sample.merge(new Quantity(Kind.FILES, role), gauge(metrics, "almanac_folder_files"), Double::sum);
         }
         return sample;
     }
@@ -92,19 +93,18 @@ final class SoakLog {
         return window.of(series).count() == 0 ? Double.NaN : window.of(series).p99();
     }
 
-    /** A size of 0 means that the node is on another machine, or has not collected its heap yet. */
-    private static double known(long size) {
-        return size == 0 ? Double.NaN : (double) size;
+    /** A size of 0 means that the node hasn't answered, or has not collected its heap yet. */
+    private static double gauge(String metrics, String name) {
+        double size = metrics.lines()
+                .filter(line -> line.startsWith(name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+        return size == 0 ? Double.NaN : size;
     }
 
-    private static long heapBytes(HttpNode node) {
+    private static String metrics(HttpNode node) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         node.send(Request.get("/metrics").within(METRICS_TIMEOUT_SECONDS), reply::complete);
-        return reply.join()
-                .text()
-                .lines()
-                .filter(line -> line.startsWith(HEAP_METRIC))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-                .sum();
+        return reply.join().text();
     }
 }

@@ -5,11 +5,6 @@ import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
-import java.nio.file.FileVisitResult;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,8 +13,6 @@ import java.util.stream.Collectors;
 
 /** What the nodes take of this machine. Nodes on other machines are left out. */
 record Usage(ClusterConfig cluster) {
-    record Disk(long bytes, long files) {}
-
     /** CPU seconds so far by role, and for this process under "generator". */
     record Cpu(Map<String, Double> seconds) {
         Cpu since(Cpu earlier) {
@@ -54,40 +47,6 @@ record Usage(ClusterConfig cluster) {
         }
         seconds.put("generator", cpuSeconds(ProcessHandle.current()));
         return new Cpu(seconds);
-    }
-
-    /** Resident memory that no file backs. It leaves out a ZGC heap, which Linux counts as shared memory. */
-    long anonymousBytes(NodeConfig node) throws IOException {
-        OptionalLong id = processId(node);
-        if (id.isEmpty()) {
-            return 0;
-        }
-        return Files.readAllLines(Path.of("/proc", Long.toString(id.getAsLong()), "status")).stream()
-                .filter(line -> line.startsWith("RssAnon:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                .sum();
-    }
-
-    Disk disk(NodeConfig node) throws IOException {
-        var counter = new SimpleFileVisitor<Path>() {
-            long bytes;
-            long files;
-
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                bytes += attributes.size();
-                files++;
-                return FileVisitResult.CONTINUE;
-            }
-
-            // The node deletes files while they are being counted.
-            @Override
-            public FileVisitResult visitFileFailed(Path file, IOException gone) {
-                return FileVisitResult.CONTINUE;
-            }
-        };
-        Files.walkFileTree(cluster.folderOf(node), counter);
-        return new Disk(counter.bytes, counter.files);
     }
 
     private OptionalLong processId(NodeConfig node) throws IOException {

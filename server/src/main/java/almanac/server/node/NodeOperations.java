@@ -48,6 +48,7 @@ final class NodeOperations implements Operations {
         new JvmMemoryMetrics().bindTo(registry);
         new JvmGcMetrics().bindTo(registry);
         Tasks.repeat(engine.node().scheduler(), "metrics", 2000, this::sample);
+        Tasks.repeat(engine.node().scheduler(), "footprint", 5000, this::sampleFootprint);
     }
 
     @Override
@@ -106,6 +107,16 @@ final class NodeOperations implements Operations {
                         set(role + "_" + field, number.longValue());
                     }
                 }));
+    }
+
+    private void sampleFootprint() {
+        long startMillis = engine.node().nowMillis();
+        Footprint footprint = engine.node().compute(() -> Footprint.of(status.folder()));
+        set("folder_bytes", footprint.bytes());
+        set("folder_files", footprint.files());
+        set("anonymous_bytes", Footprint.anonymousBytes());
+        // A store with many files is counted less often.
+        engine.node().scheduler().sleep(Math.min(600_000, 100 * (engine.node().nowMillis() - startMillis)));
     }
 
     private void set(String name, long value) {

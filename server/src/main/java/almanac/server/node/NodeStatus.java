@@ -13,6 +13,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.pointer.PointerService;
 import almanac.server.store.StoreService;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +58,10 @@ final class NodeStatus {
         engine.node().calls().answer(Ask.class, _ -> report());
     }
 
+    Path folder() {
+        return roster.atStart().folderOf(self);
+    }
+
     boolean isReady() {
         return engine.isReady() && (pointer == null || pointer.isReady()) && (store == null || store.isReady());
     }
@@ -83,7 +88,7 @@ final class NodeStatus {
         if (copies != null) {
             details.put("serve", serving(copies));
         }
-        long freeBytes = roster.atStart().folderOf(self).toFile().getUsableSpace();
+        long freeBytes = folder().toFile().getUsableSpace();
         return new Report(isReady(), freeBytes, engine.node().catalog().revision(), details);
     }
 
