@@ -21,6 +21,11 @@ final class LeaderRoute {
     /** Longer than the feed holds a call that has no news. */
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(Feed.HOLD_MILLIS + 100);
 
+    /** An election is over by then. A longer outage is a cold start, which a crowd of askers would only slow down. */
+    private static final long EAGER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int TICKS_WHEN_NOT_EAGER = 12;
+
     private static final class Call {
         final String uri;
         final byte[] body;
@@ -46,6 +51,8 @@ final class LeaderRoute {
     private final Set<NodeConfig> beingAsked = new HashSet<>();
     private @Nullable Report leader;
     private @Nullable NodeConfig leaderNode;
+    private long eagerUntilNanos = System.nanoTime();
+    private int ticksUntilSearch;
 
     LeaderRoute(List<NodeConfig> members, MemberCalls calls) {
         this.members = members;
@@ -74,6 +81,7 @@ final class LeaderRoute {
         call.sentNanos = System.nanoTime();
         calls.post(leaderNode, call.uri, call.body, GIVE_UP_MILLIS).onComplete(result -> {
             if (result.succeeded()) {
+                eagerUntilNanos = System.nanoTime() + EAGER_NANOS;
                 open.remove(call);
                 call.answer.tryComplete(result.result());
                 return;
@@ -100,7 +108,10 @@ final class LeaderRoute {
                 search |= call.sentTo == null || now - call.sentNanos > SLOW_NANOS;
             }
         }
-        if (search) {
+        if (!search) {
+            ticksUntilSearch = 0;
+        } else if (--ticksUntilSearch <= 0) {
+            ticksUntilSearch = now - eagerUntilNanos < 0 ? 1 : TICKS_WHEN_NOT_EAGER;
             members.forEach(this::ask);
         }
     }
