@@ -70,7 +70,9 @@ public final class Engine {
     public void start() {
         node.scheduler().start("start", () -> {
             node.members()
-                    .start(node.catalog()::isFollowing, id -> node.catalog().has(Draining.FAMILY.key(id)));
+                    .start(
+                            new Fitness(node.scheduler(), node.catalog()),
+                            id -> node.catalog().has(Draining.FAMILY.key(id)));
             node.catalog().start();
             lookups.start();
             compactor.start();

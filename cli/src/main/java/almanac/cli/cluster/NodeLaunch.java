@@ -35,7 +35,8 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
     /** Each program in the command replaces itself with the next, so the process id is the JVM's. */
     public List<String> command(ClusterConfig cluster, NodeConfig node) {
         List<String> command = new ArrayList<>();
-        if (onlyBuilds(node)) {
+        // Among more nodes than cores, a builder that yields may get too little time even to start.
+        if (onlyBuilds(node) && !isCrowded(cluster, node)) {
             command.addAll(List.of("nice", "-n", "10"));
         }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -48,21 +49,28 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
     }
 
     List<String> jvmOptions(ClusterConfig cluster, NodeConfig node) {
-        long neighbours = cluster.nodes().stream()
-                .filter(other -> other.host().equals(node.host()))
-                .count();
         List<String> added = addedOptions(node);
         List<String> options = new ArrayList<>(EVERY_NODE);
-        long heapMegabytes = heapMegabytes(node, neighbours);
+        long heapMegabytes = heapMegabytes(node, neighbours(cluster, node));
         options.add("-Xmx" + heapMegabytes + "m");
         options.add("-XX:MaxDirectMemorySize=" + Math.max(heapMegabytes, 1024) + "m");
         options.add("-XX:ErrorFile=" + cluster.folderOf(node).toAbsolutePath().resolve("crash-%p.log"));
         // The JVM refuses two collectors, so the operator's choice has to displace ours.
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.addAll(tuning(node, cores <= 4 && neighbours > cores));
+            options.addAll(tuning(node, isCrowded(cluster, node)));
         }
         options.addAll(added);
         return options;
+    }
+
+    private boolean isCrowded(ClusterConfig cluster, NodeConfig node) {
+        return cores <= 4 && neighbours(cluster, node) > cores;
+    }
+
+    private static long neighbours(ClusterConfig cluster, NodeConfig node) {
+        return cluster.nodes().stream()
+                .filter(other -> other.host().equals(node.host()))
+                .count();
     }
 
     /** Copies live in the page cache, so heaps leave most of the memory to it. */

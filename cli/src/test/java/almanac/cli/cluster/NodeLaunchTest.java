@@ -30,6 +30,7 @@ class NodeLaunchTest {
                 .sum();
         assertThat(megabytes).isLessThan(8 << 10);
         assertThat(command(small, "serve-1")).contains("-XX:+UseSerialGC");
+        assertThat(command(small, "build-1")).doesNotContain("nice");
     }
 
     @Test

@@ -89,7 +89,12 @@ public final class Catalog {
     }
 
     public boolean isFollowing() {
-        return synced && scheduler.monotonicMillis() - heardAtMillis < FEED_SILENCE_MILLIS;
+        return synced && silentMillis() < FEED_SILENCE_MILLIS;
+    }
+
+    /** For how long the feed has said nothing. It speaks several times a second, even with no news. */
+    public long silentMillis() {
+        return scheduler.monotonicMillis() - heardAtMillis;
     }
 
     public <T> Versioned<T> read(Family<T> family, String name) {

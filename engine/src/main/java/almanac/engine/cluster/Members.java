@@ -7,6 +7,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Signal;
 import almanac.engine.task.Tasks;
 import almanac.format.KeyHash;
 import java.util.ArrayList;
@@ -23,21 +24,34 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Who is in the cluster and who seems to be alive. This steers work and nothing else: nodes may disagree without harm.
  * Any thread may read it.
  */
 public final class Members {
-    private static final long PING_TIMEOUT_MILLIS = 700;
-    /** A new process has neither compiled code nor caches, so it asks for its tables bit by bit, over this long. */
-    private static final long WARM_UP_MILLIS = 10_000;
+    /** The percentage of a node that is fit for all its work. */
+    public static final int ALL = 100;
+    /** The percentage of a node that has just lost the pointer service. If all have, there is nothing better to call. */
+    public static final int CUT_OFF = 1;
 
-    private static final int ALL = 100;
+    private static final long PING_TIMEOUT_MILLIS = 700;
+    private static final long COMMITTER_PAUSE_MILLIS = 150;
+    private static final long IDLE_PAUSE_MILLIS = 1000;
+    /** Committers are watched closely for this long after a call to one. */
+    private static final long ALERT_MILLIS = 10_000;
+
     private static final KeyHash RANKING = new KeyHash(0);
 
-    /** Answered with the percentage of its usual work that the node is fit for. */
+    /** This node's own state. */
+    public interface Self {
+        boolean hasStarted();
+
+        /** How much of its usual work it is fit for. With 0 it counts as down. */
+        int percentage();
+    }
+
+    /** Answered with {@link Self#percentage}. */
     public record Ping() implements Call<Integer> {
         @Override
         public Class<Integer> replyType() {
@@ -55,7 +69,8 @@ public final class Members {
     private volatile Predicate<String> isDraining = _ -> false;
     private final Set<String> down = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> percentages = new ConcurrentHashMap<>();
-    private @Nullable Long fitSinceMillis;
+    private final Signal alerted = new Signal();
+    private long alertUntilMillis = Long.MIN_VALUE;
 
     public Members(List<Member> members, Scheduler scheduler, Calls calls) {
         this.scheduler = scheduler;
@@ -64,10 +79,16 @@ public final class Members {
     }
 
     /** Starts watching the others. Draining nodes get work only when no other is alive. */
-    public void start(BooleanSupplier isFit, Predicate<String> isDraining) {
+    public void start(Self self, Predicate<String> isDraining) {
         this.isDraining = isDraining;
-        calls.answer(Ping.class, _ -> isFit.getAsBoolean() ? ownPercentage() : 0);
-        watch();
+        calls.answer(Ping.class, _ -> self.percentage());
+        // In a cold start, pings would only take processor time from the pointer service.
+        scheduler.start("watch", () -> {
+            while (!self.hasStarted()) {
+                scheduler.sleep(20);
+            }
+            watch();
+        });
     }
 
     /** Takes in a new list of nodes. A newcomer counts as down until it has answered. Tasks only. */
@@ -94,7 +115,7 @@ public final class Members {
         long workHash = RANKING.of(work.getBytes(UTF_8));
         List<String> nodes = new ArrayList<>(with(role));
         nodes.sort(Comparator.comparingLong(node -> mix(workHash + node.hashCode() * 0x9E3779B97F4A7C15L)));
-        if (role == Role.COMMIT && nodes.stream().anyMatch(node -> percentage(node) == ALL)) {
+        if (role == Role.COMMIT && isAnyCommitterFitForAll()) {
             int place = Math.floorMod(workHash, ALL);
             nodes.sort(Comparator.comparing(node -> isLive(node) && percentage(node) <= place));
         }
@@ -117,6 +138,10 @@ public final class Members {
      */
     public <R> R call(String node, Call<R> call, long timeoutMillis) {
         CompletableFuture<R> reply = calls.send(node, call, timeoutMillis);
+        boolean commits = with(Role.COMMIT).contains(node);
+        if (commits) {
+            alert();
+        }
         // A node that seemed down beforehand gets a fair chance: it may be back.
         if (!isLive(node) && !scheduler.awaitDone(reply, PING_TIMEOUT_MILLIS) && !isLive(node)) {
             throw silent(node);
@@ -131,8 +156,7 @@ public final class Members {
         }
     }
 
-    private void markDown(String node) {
-        down.add(node);
+    private void giveUpCallsTo(String node) {
         List.copyOf(whenDown.getOrDefault(node, Set.of())).forEach(Runnable::run);
     }
 
@@ -140,15 +164,20 @@ public final class Members {
         return ErrorCode.UNAVAILABLE.because("Node " + node + " doesn't answer. Try again.");
     }
 
-    /** Committers are watched most closely, because edits wait on them. */
+    /** Committers are watched most closely while this node calls them, because edits wait on them. */
     private void watch() {
-        Map<String, Integer> pauses = new TreeMap<>();
-        with(Role.SERVE).forEach(node -> pauses.put(node, 1000));
-        with(Role.BUILD).forEach(node -> pauses.put(node, 400));
-        with(Role.COMMIT).forEach(node -> pauses.put(node, 150));
+        Map<String, Long> pauses = new TreeMap<>();
+        with(Role.SERVE).forEach(node -> pauses.put(node, IDLE_PAUSE_MILLIS));
+        with(Role.COMMIT).forEach(node -> pauses.put(node, IDLE_PAUSE_MILLIS));
+        with(Role.BUILD).forEach(node -> pauses.put(node, 400L));
         pauses.forEach((node, pause) -> {
             if (watched.add(node)) {
-                Tasks.repeat(scheduler, "ping " + node, pause, () -> ping(node));
+                Tasks.repeat(scheduler, "ping " + node, COMMITTER_PAUSE_MILLIS, () -> {
+                    ping(node);
+                    BooleanSupplier isUrgent =
+                            () -> isAlert() && with(Role.COMMIT).contains(node);
+                    alerted.awaitUntil(scheduler, isUrgent, pause - COMMITTER_PAUSE_MILLIS);
+                });
             }
         });
     }
@@ -169,11 +198,16 @@ public final class Members {
     private void ping(String node) {
         int percentage = scheduler.await(
                 calls.send(node, new Ping(), PING_TIMEOUT_MILLIS).exceptionally(_ -> 0));
+        // In an election all lose the pointer service, and by a second ping the others have said so too.
+        boolean stillCutOff = percentage == CUT_OFF && percentage(node) == CUT_OFF;
         percentages.put(node, percentage);
         if (percentage > 0) {
             down.remove(node);
         } else {
-            markDown(node);
+            down.add(node);
+        }
+        if (percentage == 0 || (stillCutOff && with(Role.COMMIT).contains(node) && isAnyCommitterFitForAll())) {
+            giveUpCallsTo(node);
         }
     }
 
@@ -181,11 +215,20 @@ public final class Members {
         return percentages.getOrDefault(node, ALL);
     }
 
-    private int ownPercentage() {
-        if (fitSinceMillis == null) {
-            fitSinceMillis = scheduler.monotonicMillis();
+    private boolean isAnyCommitterFitForAll() {
+        return with(Role.COMMIT).stream().anyMatch(node -> percentage(node) == ALL);
+    }
+
+    private void alert() {
+        boolean wasAlert = isAlert();
+        alertUntilMillis = scheduler.monotonicMillis() + ALERT_MILLIS;
+        if (!wasAlert) {
+            alerted.raise();
         }
-        return Math.clamp((scheduler.monotonicMillis() - fitSinceMillis) * ALL / WARM_UP_MILLIS, 1, ALL);
+    }
+
+    private boolean isAlert() {
+        return scheduler.monotonicMillis() < alertUntilMillis;
     }
 
     private static long mix(long value) {

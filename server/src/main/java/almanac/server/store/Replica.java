@@ -11,11 +11,16 @@ final class Replica {
     private static final long PROBE_MILLIS = 250;
     private static final long SUSPECT_AFTER_MILLIS = 400;
     private static final long PROBE_TIMEOUT_MILLIS = 3000;
+    /** While no call consults this node's state, so many probes are left out for each that is sent. */
+    private static final int IDLE_SKIPS = 3;
+
     private static final long STALL_MEMORY_NANOS = 10_000_000_000L;
 
     private final NodeConfig node;
     private final AtomicLong[] trailingBytes = {new AtomicLong(), new AtomicLong()};
     private boolean probing;
+    private int skipped;
+    private volatile boolean consulted = true;
     private volatile boolean answering = true;
     private volatile long askedAtNanos;
     private volatile long stalledUntilNanos = System.nanoTime();
@@ -33,9 +38,11 @@ final class Replica {
     }
 
     private void probe(Line line) {
-        if (probing) {
+        if (probing || (answering && !consulted && ++skipped <= IDLE_SKIPS)) {
             return;
         }
+        skipped = 0;
+        consulted = false;
         probing = true;
         if (answering) {
             askedAtNanos = System.nanoTime();
@@ -59,6 +66,9 @@ final class Replica {
 
     /** For how long probes have gone unanswered. */
     long silentMillis() {
+        if (!consulted) {
+            consulted = true;
+        }
         return answering ? 0 : (System.nanoTime() - askedAtNanos) / 1_000_000;
     }
 

@@ -1,0 +1,80 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Role;
+import almanac.engine.commit.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** How soon edits go on, in simulated time. */
+class FailoverTest {
+    private static final long SETTLED_MILLIS = 15_000;
+
+    @Test
+    void editGetsRoundAFrozenCommitterEvenAfterAQuietSpell() {
+        assertEditGoesOn((_, committer) -> committer.life.pause(60_000));
+    }
+
+    @Test
+    void editGetsRoundACommitterThatIsCutOffFromThePointerServiceAlone() {
+        assertEditGoesOn((scene, committer) -> scene.network.holdRequests(
+                message -> message.from().equals(committer.id) && message.to().equals(Network.POINTER)));
+    }
+
+    @Test
+    void restartedCommitterTakesItsTablesBackBitByBit() {
+        Scene.small(scene -> {
+            scene.outside.sleep(SETTLED_MILLIS);
+            Machine restarted = scene.committer();
+            long usual = tablesOf(scene, restarted);
+            restarted.crash();
+            restarted.start();
+
+            scene.outside.sleep(3000);
+            assertThat(tablesOf(scene, restarted)).isBetween(1L, usual / 2);
+            scene.outside.sleep(SETTLED_MILLIS);
+            assertThat(tablesOf(scene, restarted)).isEqualTo(usual);
+        });
+    }
+
+    @Test
+    void nodeThatCallsNoCommitterPingsEachOnlyOnceASecond() {
+        Scene.small(scene -> {
+            String committer = scene.committer().id;
+            String idle = scene.cluster.with(Role.SERVE).getFirst().id;
+            List<Network.Message> messages = new ArrayList<>();
+            scene.network.watch(messages::add);
+            scene.outside.sleep(10_000);
+
+            assertThat(messages)
+                    .filteredOn(starting("Ping"))
+                    .filteredOn(ping -> ping.from().equals(idle) && ping.to().equals(committer))
+                    .hasSizeBetween(9, 11);
+        });
+    }
+
+    private static void assertEditGoesOn(BiConsumer<Scene, Machine> fault) {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(SETTLED_MILLIS);
+            fault.accept(scene, scene.committer());
+
+            Ask ask = scene.edit(Scene.TABLE, Edit.Op.PUT, "k0", "a=2");
+            assertThat(scene.outside.awaitDone(scene.start(ask), 2000)).isTrue();
+            assertThat(ask.commits).hasSize(1);
+        });
+    }
+
+    private static long tablesOf(Scene scene, Machine committer) {
+        return IntStream.range(0, 1000)
+                .mapToObj(table -> scene.front.engine.node().members().ranked(Role.COMMIT, "acme/t" + table))
+                .filter(ranked -> ranked.getFirst().equals(committer.id))
+                .count();
+    }
+}
