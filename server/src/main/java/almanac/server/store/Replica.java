@@ -73,7 +73,7 @@ final class Replica {
     }
 
     boolean isSuspect() {
-        return refusing || silentMillis() > SUSPECT_AFTER_MILLIS;
+        return silentMillis() > SUSPECT_AFTER_MILLIS || refusing;
     }
 
     boolean isResponsive() {
@@ -84,12 +84,8 @@ final class Replica {
         stalledUntilNanos = System.nanoTime() + STALL_MEMORY_NANOS;
     }
 
-    boolean hasStalledLately() {
-        return System.nanoTime() - stalledUntilNanos < 0;
-    }
-
     boolean streamsWell() {
-        return isResponsive() && !hasStalledLately();
+        return isResponsive() && System.nanoTime() - stalledUntilNanos >= 0;
     }
 
     boolean hasRoomForUploads() {

@@ -124,7 +124,7 @@ public final class ReplicatedObjectStore implements ClosableObjectStore {
         if (streamFromAny(hasty, true, name, length, sink)) {
             return;
         }
-        if (hasty.isProvenMissing() || placement.nodes().stream().noneMatch(Replica::hasStalledLately)) {
+        if (hasty.isProvenMissing()) {
             throw hasty.verdict();
         }
         Search patient = new Search(placement, name);
@@ -135,7 +135,7 @@ public final class ReplicatedObjectStore implements ClosableObjectStore {
 
     private boolean streamFromAny(Search search, boolean hasty, String name, long length, Sink sink) {
         for (Replica next = search.next(Replica::streamsWell); next != null; next = search.next(Replica::streamsWell)) {
-            boolean dispensable = hasty && (search.hasUnasked(Replica::streamsWell) || search.isProvenMissing());
+            boolean dispensable = hasty && (search.hasUnasked() || search.isProvenMissing());
             Wire.Found found = Downloads.fetch(nextTransferLine(), next, name, dispensable, source -> {
                 SealedReader reader = new SealedReader(name, source);
                 if (reader.seal().length() != length) {

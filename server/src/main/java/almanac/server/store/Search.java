@@ -39,8 +39,8 @@ final class Search {
         return ranked.get(choice);
     }
 
-    boolean hasUnasked(Predicate<Replica> responsive) {
-        return firstUnasked(responsive) >= 0;
+    boolean hasUnasked() {
+        return firstUnasked(any -> true) >= 0;
     }
 
     void record(Replica replica, Wire.Found found) {
