@@ -7,8 +7,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An own table format, beside stock Iceberg](own-format.md)
 - [How an upload and edits meet](rebase-rules.md)
 - [One pack for many tables, beside an object for each commit](packs.md)
+- [Where an edit's time goes](edit-path.md)
 - [Which runs to merge](compaction.md)
 - [Deleting objects safely](cleaning.md)
+- [Memory that rose through the soak](memory.md)
 - [Own workflows, beside Temporal](own-workflows.md)
 
 ## Uploads

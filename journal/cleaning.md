@@ -31,8 +31,8 @@ would have expired every idempotency key.
 At the full load with 120 s of retention, on a busy machine, the store grew from 1.7 GB at 90 s to 4.7 GB at 990 s and didn't
 level. Quiet tables were relocated in order of name, eight at a time, for part of each round. 100,000 tables every 120 s was
 more than that could do, so the first names came due again before the last were reached, and those pinned the oldest segments
-for ever. Relocation now takes the tables that pin the oldest claim first, 32 at a time: falling behind costs disk in
-proportion, and nothing starves.
+for ever. Relocation now takes the tables that pin the oldest claim first: falling behind costs disk in
+proportion, and nothing starves. It went 32 at a time for a while, which doubled the commits in bursts, and is back at eight.
 
 In the same run the builder's resident memory rose to 16.6 GB for replaces of 270 MB. G1 doesn't look at its old generation
 until 45% of the heap is taken, and the heap was 32 GB. It now starts at 10%.

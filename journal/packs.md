@@ -16,5 +16,4 @@ The loser was working off a backlog, and acknowledged a fifth more edits in thos
 fuller. For each edit it took about twice the store's CPU. It got even that far only because store nodes append small objects
 to shared logs (store-small-objects.md), which S3 wouldn't do.
 
-Three packs may be in flight, a number chosen by reasoning. The pointer service's CPU goes by entries, not swaps
-(pointer-latency.md), so fewer might be better on a crowded machine.
+How many packs are in flight is in [edit-path.md](edit-path.md).
