@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             EditsBenchmark.class,
             StormBenchmark.class,
             FailoverBenchmark.class,
+            RestartBenchmark.class,
             CsvCommand.class
         })
 public final class BenchCommand {}

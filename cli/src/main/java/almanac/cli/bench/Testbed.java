@@ -87,9 +87,20 @@ final class Testbed implements AutoCloseable {
         return own;
     }
 
-    void killAndRestart() throws IOException, InterruptedException {
+    /** Returns the seconds from the launch until all nodes were ready. */
+    double killAndRestart() throws IOException, InterruptedException {
         killAll(ownCluster());
+        long startNanos = System.nanoTime();
         ownCluster().up();
+        return Benchmark.secondsSince(startNanos);
+    }
+
+    static void delete(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
     }
 
     /** Prints the end of each log, since they are about to be removed. */
@@ -121,11 +132,7 @@ final class Testbed implements AutoCloseable {
                 killAll(own);
             }
             for (Path folder : folders) {
-                try (Stream<Path> files = Files.walk(folder)) {
-                    for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                        Files.delete(file);
-                    }
-                }
+                delete(folder);
             }
         } catch (IOException | InterruptedException e) {
             throw new BenchException("could not clean up; remove these by hand: " + folders, e);

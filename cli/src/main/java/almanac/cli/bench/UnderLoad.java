@@ -78,9 +78,7 @@ abstract class UnderLoad extends Benchmark {
 
         report.line("verified", "%,d answers from the copies at their latest versions", run.verify(load.sample));
         if (load.kill) {
-            long startNanos = System.nanoTime();
-            testbed.killAndRestart();
-            report.line("restarted", "every node after SIGKILL, ready in %.1f s", secondsSince(startNanos));
+            report.line("restarted", "every node after SIGKILL, ready in %.1f s", testbed.killAndRestart());
             report.line("verified", "%,d answers again", run.verify(load.sample));
         }
         conclude(timings, report);
