@@ -1,5 +1,7 @@
 package almanac.engine.serve;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Placement;
@@ -11,11 +13,13 @@ import almanac.engine.task.Tasks;
 import almanac.format.TableView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -52,6 +56,8 @@ public final class Copies {
 
     private volatile boolean ready;
     private boolean following;
+    /** Whether every copy that the node had at its start is loaded or behind. */
+    private boolean listed;
 
     public Copies(Node node, MappedFiles disk) {
         this.node = node;
@@ -133,8 +139,21 @@ public final class Copies {
         mirrorAsOfMillis = askedAt;
         if (!following) {
             following = true;
-            node.catalog().list(Placement.FAMILY, "").forEach(placed -> follow(TableName.parse(placed.name())));
+            node.scheduler().start("first loads", this::loadAll);
         }
+    }
+
+    /** The listing is lazy, so that reading the mirror and reading the store overlap. */
+    private void loadAll() {
+        Iterator<Copy> all = node.catalog().stream(Placement.FAMILY, "", "")
+                .filter(placed -> placed.get().holders().contains(node.id()))
+                .map(placed -> TableName.parse(placed.name()))
+                .filter(name -> !copies.containsKey(name))
+                .map(name -> fallBehind(name, true))
+                .filter(Objects::nonNull)
+                .iterator();
+        FirstLoads.run(node, all, this::startWorkflow, this::carryOn);
+        listed = true;
     }
 
     private void changed(String key) {
@@ -153,18 +172,33 @@ public final class Copies {
         Copy copy = copies.get(name);
         boolean holds = (!placementChanged && copy != null && copy.wanted != null)
                 || node.placement(name).holders().contains(node.id());
+        Copy lagging = fallBehind(name, holds);
+        if (lagging != null) {
+            carryOn(lagging);
+        }
+    }
+
+    /** Notes what the copy should be at, and returns it unless somebody is already taking it there. */
+    private @Nullable Copy fallBehind(TableName name, boolean holds) {
         Versioned<Pointer> wanted = holds ? existing(name) : null;
-        if (copy == null && wanted != null) {
-            copy = new Copy(name);
-            copies.put(name, copy);
+        Copy copy = wanted == null ? copies.get(name) : copies.computeIfAbsent(name, Copy::new);
+        if (copy == null) {
+            return null;
         }
-        if (copy != null) {
-            copy.wanted = wanted;
+        copy.wanted = wanted;
+        if (!behind.add(copy)) {
+            return null;
         }
-        if (copy != null && behind.add(copy)) {
-            copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, mirrorAsOfMillis);
-            Copy lagging = copy;
-            node.scheduler().start("propagate", () -> catchUp(lagging));
+        copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, mirrorAsOfMillis);
+        return copy;
+    }
+
+    private void carryOn(Copy copy) {
+        if (!copy.damaged && copy.wanted != null && copy.wanted.generation() == copy.generation) {
+            // Nothing is left that waits.
+            catchUp(copy);
+        } else {
+            node.scheduler().start("propagate", () -> catchUp(copy));
         }
     }
 
@@ -198,15 +232,12 @@ public final class Copies {
     }
 
     private boolean propagate(Copy copy) {
-        long asOf = mirrorAsOfMillis;
-        Versioned<Pointer> target = copy.wanted;
-        return target == null
-                || Tasks.attempt("propagate", () -> {
-                    new PropagationWorkflow(node, openFiles, copy, target.get()).run();
-                    copy.generation = target.generation();
-                    copy.currentAsOfMillis = asOf;
-                    copy.published.raise();
-                });
+        return copy.wanted == null
+                || Tasks.attempt("propagate", () -> startWorkflow(copy).run());
+    }
+
+    private PropagationWorkflow startWorkflow(Copy copy) {
+        return new PropagationWorkflow(node, openFiles, copy, requireNonNull(copy.wanted), mirrorAsOfMillis);
     }
 
     private void unload(Copy copy) {
@@ -234,7 +265,7 @@ public final class Copies {
             }
             return over;
         });
-        if (following && !ready && behind.stream().allMatch(copy -> copy.view != null)) {
+        if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null)) {
             ready = true;
             disk.deleteLeftovers();
         }

@@ -49,7 +49,7 @@ final class OpenFiles {
     /** The same, trying first a serving node that has the file. */
     CompletableFuture<KeyedFile> acquire(FileRef file, @Nullable String source) {
         if (!(file.address() instanceof Address.Stored)) {
-            return node.files().readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of);
+            return read(file);
         }
         Open entry = open.get(file);
         if (entry == null || entry.file.isCompletedExceptionally()) {
@@ -61,6 +61,11 @@ final class OpenFiles {
         }
         entry.users++;
         return entry.file;
+    }
+
+    /** Onto the heap, with nothing to release. Any thread may call this. */
+    CompletableFuture<KeyedFile> read(FileRef file) {
+        return node.files().readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of);
     }
 
     void release(FileRef file) {
@@ -82,7 +87,7 @@ final class OpenFiles {
 
     private Open load(FileRef file, @Nullable String source) {
         if (file.length() < MAP_MULTIPLE * node.sizes().inlineBytes() || maps >= MAX_MAPS) {
-            return new Open(node.files().readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of), false);
+            return new Open(read(file), false);
         }
         maps++;
         return new Open(disk.open(file, source), true);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Node;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
 import almanac.format.Base;
@@ -40,19 +41,27 @@ final class PropagationWorkflow {
     private final OpenFiles openFiles;
     private final Copy copy;
     private final Pointer target;
+    private final long generation;
+    private final long asOfMillis;
+    private final CompletableFuture<Table> plan;
+    private final Map<FileRef, CompletableFuture<KeyedFile>> fetches = new LinkedHashMap<>();
     /** The snapshot and the files that were committed with it. */
     private byte[] fresh = new byte[0];
 
-    PropagationWorkflow(Node node, OpenFiles openFiles, Copy copy, Pointer target) {
+    /** Starts to plan. The target was the table's pointer at {@code asOfMillis} or later. */
+    PropagationWorkflow(Node node, OpenFiles openFiles, Copy copy, Versioned<Pointer> target, long asOfMillis) {
         this.node = node;
         this.openFiles = openFiles;
         this.copy = copy;
-        this.target = target;
+        this.target = target.get();
+        this.generation = target.generation();
+        this.asOfMillis = asOfMillis;
+        copy.step = Step.PLAN;
+        plan = plan(copy.baseFile, copy.base);
     }
 
     void run() {
-        copy.step = Step.PLAN;
-        Table table = plan();
+        Table table = node.await(plan);
         copy.step = Step.FETCH;
         List<Layer> layers = table.layers();
         Map<FileRef, KeyedFile> files = fetchAndVerify(layers);
@@ -60,26 +69,48 @@ final class PropagationWorkflow {
         publish(table, apply(table, layers, files), files);
     }
 
-    private Table plan() {
+    /** For an empty copy whose files are all in packs, fetches them with no task, and says so: {@link #run} won't wait. */
+    CompletableFuture<Boolean> readAhead() {
+        return plan.thenCompose(table -> {
+            for (Layer layer : table.layers()) {
+                for (FileRef file : layer.files().files()) {
+                    if (file.address() instanceof Address.Stored) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    if (startInFresh(file) < 0) {
+                        fetches.put(file, openFiles.read(file));
+                    }
+                }
+            }
+            return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture[]::new))
+                    .thenApply(_ -> true);
+        });
+    }
+
+    /** Its later stages run on whichever thread ends a read, so they leave the copy alone. */
+    private CompletableFuture<Table> plan(@Nullable FileRef heldFile, Base held) {
         FileRef stored = target.snapshot();
         int before = target.freshBytes();
-        fresh = node.await(node.files().range(stored, -before, before + stored.length(), ObjectStore.Lane.PROMPT));
-        Snapshot snapshot = Snapshot.decode(requireNonNull(fromFresh(stored)));
-        if (snapshot.base().equals(copy.baseFile)) {
-            return new Table(snapshot, copy.base);
-        }
-        byte[] base = fromFresh(snapshot.base());
-        return new Table(
-                snapshot,
-                Base.decode(
-                        base != null
-                                ? base
-                                : node.await(node.files().readOnce(snapshot.base(), ObjectStore.Lane.PROMPT))));
+        return node.files()
+                .range(stored, -before, before + stored.length(), ObjectStore.Lane.PROMPT)
+                .thenCompose(bytes -> {
+                    fresh = bytes;
+                    Snapshot snapshot = Snapshot.decode(requireNonNull(fromFresh(stored)));
+                    return snapshot.base().equals(heldFile)
+                            ? CompletableFuture.completedFuture(new Table(snapshot, held))
+                            : readBase(snapshot.base()).thenApply(base -> new Table(snapshot, Base.decode(base)));
+                });
+    }
+
+    private CompletableFuture<byte[]> readBase(FileRef file) {
+        byte[] bytes = fromFresh(file);
+        return bytes != null
+                ? CompletableFuture.completedFuture(bytes)
+                : node.files().readOnce(file, ObjectStore.Lane.PROMPT);
     }
 
     private Map<FileRef, KeyedFile> fetchAndVerify(List<Layer> layers) {
         Map<FileRef, KeyedFile> files = new HashMap<>();
-        Map<FileRef, CompletableFuture<KeyedFile>> fetches = new LinkedHashMap<>();
         try {
             for (Layer layer : layers) {
                 for (FileRef file : layer.files().files()) {
@@ -124,19 +155,30 @@ final class PropagationWorkflow {
                 openFiles.release(file);
             }
         }
+        copy.generation = generation;
+        copy.currentAsOfMillis = asOfMillis;
+        copy.published.raise();
     }
 
     private byte @Nullable [] fromFresh(FileRef file) {
-        if (!(file.address() instanceof Address.Packed at
-                && target.snapshot().address() instanceof Address.Packed end)) {
-            return null;
-        }
-        int start = at.offset() - end.offset() + target.freshBytes();
-        if (at.claim() != end.claim() || at.pack() != end.pack() || start < 0 || start + file.length() > fresh.length) {
+        int start = startInFresh(file);
+        if (start < 0) {
             return null;
         }
         byte[] bytes = Arrays.copyOfRange(fresh, start, start + file.length());
         file.verify(MemorySegment.ofArray(bytes));
         return bytes;
+    }
+
+    /** Negative if the file didn't come with the snapshot. */
+    private int startInFresh(FileRef file) {
+        if (!(file.address() instanceof Address.Packed at
+                && target.snapshot().address() instanceof Address.Packed end)) {
+            return -1;
+        }
+        int start = at.offset() - end.offset() + target.freshBytes();
+        return at.claim() == end.claim() && at.pack() == end.pack() && start + file.length() <= fresh.length
+                ? start
+                : -1;
     }
 }
