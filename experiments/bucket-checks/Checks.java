@@ -4,16 +4,15 @@ import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.*;
 import java.util.*;
+import java.util.function.DoubleSupplier;
 
-/** CPU time of building and probing mapped keyed files. `compare` runs it on each variant. Arguments: folder, rows, value bytes. */
+/** Builds mapped keyed files with one variant of the format module, and gives {@link Turns} the probes to time. */
 public class Checks {
     static final KeyHash HASH = new KeyHash(1);
     static final int BITS = 4;
 
-    public static void main(String[] arguments) throws Exception {
-        Path folder = Path.of(arguments[0]);
-        int rows = Integer.parseInt(arguments[1]);
-        byte[] value = Cells.encode(List.of("v".repeat(Integer.parseInt(arguments[2]))));
+    public static List<DoubleSupplier> figures(Path folder, int rows, int valueBytes) throws Exception {
+        byte[] value = Cells.encode(List.of("v".repeat(valueBytes)));
         Key[] keys = new Key[rows];
         Arrays.setAll(keys, row -> Key.of(HASH, key(row).getBytes()));
         Arrays.parallelSort(keys);
@@ -40,32 +39,33 @@ public class Checks {
         }
         OpenLayer base = new OpenLayer(Layer.Kind.BASE, files);
         layers.add(base);
-        System.out.printf("%.1f | %.0f", (double) bytes / rows, build);
+        double bytesPerRow = (double) bytes / rows, buildNanos = build;
+        List<DoubleSupplier> figures = new ArrayList<>(List.of(() -> bytesPerRow, () -> buildNanos));
         for (List<OpenLayer> stack : List.of(List.of(base), layers)) {
             TableView view = new TableView(1, new Schema(List.of("id", "a"), 0), HASH, stack);
-            for (int batch : new int[] {1, 100}) System.out.printf(" | %.0f", nanosPerKey(view, rows, batch, random));
+            for (int batch : new int[] {1, 100}) figures.add(() -> nanosPerKey(view, rows, batch, random));
         }
-        System.out.println(" |");
+        return figures;
     }
 
-    /** Keys are uniform, and a fifth are absent. The best of 8 rounds. */
+    /** Keys are uniform, and a fifth are absent. */
     static double nanosPerKey(TableView view, int rows, int batch, SplittableRandom random) {
-        int count = 1_000_000;
+        int count = 30_000;
         int[] numbers = random.ints(count, 0, rows + rows / 4).toArray();
-        long present = Arrays.stream(numbers).filter(row -> row < rows).count();
         Keys[] requests = new Keys[count / batch];
         Arrays.setAll(requests, at -> Keys.of(Arrays.stream(numbers, at * batch, (at + 1) * batch).mapToObj(Checks::key).toList()));
-        long best = Long.MAX_VALUE;
-        for (int round = 0; round < 8; round++) {
-            long start = cpu(), found = 0;
-            for (Keys request : requests) {
-                Rows answer = view.lookup(request, 64 << 20);
-                for (int index = 0; index < batch; index++) found += answer.found(index) ? 1 : 0;
-            }
-            best = Math.min(best, cpu() - start);
-            if (found != present) throw new AssertionError();
-        }
-        return (double) best / count;
+        long start = cpu(), found = 0;
+        for (Keys request : requests) found += found(view, request);
+        long nanos = cpu() - start;
+        if (found != Arrays.stream(numbers).filter(row -> row < rows).count()) throw new AssertionError();
+        return (double) nanos / count;
+    }
+
+    static int found(TableView view, Keys keys) {
+        Rows answer = view.lookup(keys, 64 << 20);
+        int found = 0;
+        for (int index = 0; index < keys.count(); index++) found += answer.found(index) ? 1 : 0;
+        return found;
     }
 
     static KeyedFile map(Path folder, FileRef file) throws Exception {
