@@ -1,5 +1,6 @@
 package almanac.engine;
 
+import almanac.engine.catalog.Placement;
 import almanac.engine.quota.Limit;
 import java.util.Map;
 
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param pastUploads how many uploads before the current one the history keeps
  * @param cacheBytes for small files and filters, on each node
  * @param tenantLimits the defaults for all tenants; one that is left out has its standard value
+ * @param defaultCopies how many copies a new table gets
  */
 public record Settings(
         long seed,
@@ -19,9 +21,10 @@ public record Settings(
         int pastUploads,
         long cacheBytes,
         Sizes sizes,
-        Map<Limit, Long> tenantLimits) {
+        Map<Limit, Long> tenantLimits,
+        int defaultCopies) {
 
-    /** With the standard limits. */
+    /** With the standard limits and copies. */
     public Settings(
             long seed,
             long historyMillis,
@@ -30,7 +33,7 @@ public record Settings(
             int pastUploads,
             long cacheBytes,
             Sizes sizes) {
-        this(seed, historyMillis, idempotencyMillis, uploadIdleMillis, pastUploads, cacheBytes, sizes, Map.of());
+        this(seed, historyMillis, idempotencyMillis, uploadIdleMillis, pastUploads, cacheBytes, sizes, Map.of(), Placement.DEFAULT.copies());
     }
 
     /**

@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import almanac.engine.catalog.Placement;
 import almanac.engine.Engine;
 import almanac.engine.Node;
 import almanac.engine.Role;
@@ -115,7 +116,8 @@ public final class RunningNode implements AutoCloseable {
                 (int) cluster.setting("history_uploads", 3),
                 cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
                 Settings.Sizes.DEFAULT,
-                tenantLimits(cluster));
+                tenantLimits(cluster),
+(int) cluster.setting("default_copies", Placement.DEFAULT.copies()));
     }
 
     private static Map<Limit, Long> tenantLimits(ClusterConfig cluster) {
