@@ -33,7 +33,16 @@ public record Settings(
             int pastUploads,
             long cacheBytes,
             Sizes sizes) {
-        this(seed, historyMillis, idempotencyMillis, uploadIdleMillis, pastUploads, cacheBytes, sizes, Map.of(), Placement.DEFAULT.copies());
+        this(
+                seed,
+                historyMillis,
+                idempotencyMillis,
+                uploadIdleMillis,
+                pastUploads,
+                cacheBytes,
+                sizes,
+                Map.of(),
+                Placement.DEFAULT.copies());
     }
 
     /**

@@ -249,7 +249,11 @@ final class TableOperations {
     private void place() {
         Versioned<Placement> placement = placement();
         if (placement.value() == null) {
-            draft.transaction().replace(placement, new Placement(node.settings().defaultCopies(), false, List.of()).on(node.members(), node.catalog(), draft.name()));
+            draft.transaction()
+                    .replace(
+                            placement,
+                            new Placement(node.settings().defaultCopies(), false, List.of())
+                                    .on(node.members(), node.catalog(), draft.name()));
         } else {
             draft.transaction().require(placement.unchanged());
         }

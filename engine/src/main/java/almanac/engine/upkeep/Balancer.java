@@ -25,7 +25,7 @@ import java.util.function.ToLongFunction;
  * holder goes only once all that stay have caught up.
  */
 public final class Balancer {
-    private static final int TABLES_PER_ROUND = 2000;
+    private static final int TABLES_PER_ROUND = 10_000;
     private static final int AT_ONCE = 32;
     private static final long ASK_MILLIS = 1000;
 

@@ -6,9 +6,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -33,14 +33,14 @@ final class Moves {
     private final List<Held> tables;
     private final Predicate<String> isLive;
     /** The bytes on each node that may hold copies: not draining, and not lost. */
-    private final Map<String, Long> load = new TreeMap<>();
+    private final Map<String, Long> load = new LinkedHashMap<>();
 
     private final Map<String, List<String>> planned = new LinkedHashMap<>();
 
     Moves(List<Held> tables, List<String> usable, Predicate<String> isLive) {
         this.tables = tables;
         this.isLive = isLive;
-        usable.forEach(node -> load.put(node, 0L));
+        usable.stream().sorted().forEach(node -> load.put(node, 0L));
         tables.forEach(table -> table.placement().holders().forEach(node -> shift(node, table.weight())));
     }
 
@@ -49,9 +49,15 @@ final class Moves {
         if (load.isEmpty()) {
             return planned;
         }
+        // Additions come first: removals may have to wait for a node that is down, and would use up the limit.
         for (Held table : tables) {
             if (planned.size() < limit) {
-                rightSize(table);
+                addMissing(table);
+            }
+        }
+        for (Held table : tables) {
+            if (planned.size() < limit) {
+                removeSpare(table);
             }
         }
         if (planned.isEmpty()) {
@@ -60,32 +66,52 @@ final class Moves {
         return planned;
     }
 
-    private void rightSize(Held table) {
+    private void addMissing(Held table) {
+        long missing = wanted(table, 1) - usableHolders(table);
+        if (missing <= 0) {
+            return;
+        }
         List<String> holders = new ArrayList<>(table.placement().holders());
-        long usable = holders.stream().filter(load::containsKey).count();
-        if (usable < wanted(table, 1)) {
-            for (long missing = wanted(table, 1) - usable; missing > 0; missing--) {
-                lightest(holders).ifPresent(node -> {
-                    holders.add(node);
-                    shift(node, table.weight());
-                });
-            }
-        } else {
-            while (holders.size() > Math.min(usable, wanted(table, 2))) {
-                String worst = Collections.max(holders, Comparator.comparingLong(this::burden));
-                holders.remove(worst);
-                shift(worst, -table.weight());
-            }
+        for (; missing > 0; missing--) {
+            lightest(holders).ifPresent(node -> {
+                holders.add(node);
+                shift(node, table.weight());
+                planned.put(table.table(), holders);
+            });
         }
-        if (!holders.equals(table.placement().holders())) {
-            planned.put(table.table(), holders);
+    }
+
+    private void removeSpare(Held table) {
+        int usable = usableHolders(table);
+        long kept = Math.min(usable, wanted(table, 2));
+        if (usable < wanted(table, 1) || table.placement().holders().size() <= kept) {
+            return;
         }
+        List<String> holders = new ArrayList<>(table.placement().holders());
+        while (holders.size() > kept) {
+            String worst = Collections.max(holders, Comparator.comparingLong(this::burden));
+            holders.remove(worst);
+            shift(worst, -table.weight());
+        }
+        planned.put(table.table(), holders);
+    }
+
+    private int usableHolders(Held table) {
+        int usable = 0;
+        for (String node : table.placement().holders()) {
+            usable += load.containsKey(node) ? 1 : 0;
+        }
+        return usable;
     }
 
     /** Moves the largest tables that narrow the gap from the fullest node to the emptiest. */
     private void level(int limit) {
         List<String> live = load.keySet().stream().filter(isLive).toList();
-        long mean = live.stream().mapToLong(this::burden).sum() / Math.max(1, live.size());
+        LongSummaryStatistics bytes = live.stream().mapToLong(this::burden).summaryStatistics();
+        long slack = Math.max(SLACK_BYTES, (long) bytes.getAverage() / 10);
+        if (live.isEmpty() || bytes.getMax() - bytes.getMin() <= slack) {
+            return;
+        }
         List<Held> largestFirst = tables.stream()
                 .sorted(Comparator.comparingLong(Held::weight).reversed())
                 .toList();
@@ -97,7 +123,7 @@ final class Moves {
             }
             String from = Collections.max(holders, Comparator.comparingLong(this::burden));
             long gap = burden(from) - burden(to.get());
-            if (gap > Math.max(SLACK_BYTES, mean / 10) && 2 * table.weight() <= gap) {
+            if (gap > slack && 2 * table.weight() <= gap) {
                 planned.put(
                         table.table(),
                         Stream.concat(holders.stream(), to.stream()).toList());

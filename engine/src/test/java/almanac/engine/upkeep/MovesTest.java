@@ -56,6 +56,16 @@ class MovesTest {
         assertThat(holders("t")).hasSize(3);
     }
 
+    @Test
+    void aTableThatLacksACopyDoesNotWaitBehindThoseWithOneTooMany() {
+        for (int table = 0; table < 1000; table++) {
+            add("t" + table, MEGABYTE, 0, "a", "b", "c", "d");
+        }
+        add("z", MEGABYTE, 0, "a", "b", "lost");
+
+        assertThat(step("a", "b", "c", "d")).containsKey("z");
+    }
+
     private void settle(String... usable) {
         for (int round = 0; round < 20; round++) {
             if (step(usable).isEmpty()) {

@@ -1,11 +1,11 @@
 package almanac.server.node;
 
-import almanac.engine.catalog.Placement;
 import almanac.engine.Engine;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.Sha256;
+import almanac.engine.catalog.Placement;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Limit;
@@ -117,7 +117,7 @@ public final class RunningNode implements AutoCloseable {
                 cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
                 Settings.Sizes.DEFAULT,
                 tenantLimits(cluster),
-(int) cluster.setting("default_copies", Placement.DEFAULT.copies()));
+                (int) cluster.setting("default_copies", Placement.DEFAULT.copies()));
     }
 
     private static Map<Limit, Long> tenantLimits(ClusterConfig cluster) {
