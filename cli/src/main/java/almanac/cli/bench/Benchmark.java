@@ -41,6 +41,7 @@ abstract class Benchmark implements Callable<Integer> {
         require(
                 data.wideColumns <= Limits.COLUMNS - Row.NARROW_COLUMNS,
                 "--wide-columns is more than a table can have");
+        require(!data.curl || (data.parts == 0 && data.paceSeconds == 0), "--curl takes neither --parts nor --pace");
         Dataset.Shape shape = plan();
         Report report = new Report(spec.commandLine().getOut());
         try (Testbed testbed = new Testbed(cluster);

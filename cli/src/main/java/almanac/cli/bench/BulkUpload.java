@@ -1,5 +1,9 @@
 package almanac.cli.bench;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -11,6 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +59,36 @@ final class BulkUpload {
 
     Reply inOneRequest(String idempotencyKey) throws InterruptedException {
         return send(senders.getFirst(), HttpMethod.POST, table() + "/replace", idempotencyKey, 0, csv.rows());
+    }
+
+    /** Curl doesn't tell when its last byte left, so that counts as the moment of the reply. */
+    Reply withCurl(ClusterConfig cluster, String idempotencyKey) throws IOException, InterruptedException {
+        String url = cluster.with(Role.BUILD).getFirst().url() + table() + "/replace";
+        Process curl = new ProcessBuilder(
+                        "curl",
+                        "-sS",
+                        "--fail-with-body",
+                        "--noproxy",
+                        "*",
+                        "-X",
+                        "POST",
+                        "-T",
+                        path.toString(),
+                        "-H",
+                        "@-",
+                        url)
+                .redirectErrorStream(true)
+                .start();
+        try (Writer headers = curl.outputWriter(US_ASCII)) {
+            headers.write(
+                    "Authorization: Bearer " + cluster.adminToken() + "\nIdempotency-Key: " + idempotencyKey + "\n");
+        }
+        Reply reply = new Reply(200, curl.getInputStream().readAllBytes());
+        lastByteNanos = System.nanoTime();
+        if (curl.waitFor() != 0) {
+            throw new BenchException("the upload failed: " + reply.text());
+        }
+        return reply;
     }
 
     Reply inParts(String idempotencyKey, int wantedParts, HttpNodes control) throws InterruptedException {

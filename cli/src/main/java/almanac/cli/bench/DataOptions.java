@@ -50,6 +50,9 @@ final class DataOptions {
             description = "Spread each timed upload over so long. Default: full speed.")
     int paceSeconds;
 
+    @Option(names = "--curl", description = "Send the file in one request with curl, as a user would.")
+    boolean curl;
+
     DataOptions(int rows) {
         this.rows = rows;
     }

@@ -148,13 +148,15 @@ final class Run {
 
     private record Uploaded(BulkUpload upload, JsonNode reply) {}
 
-    private Uploaded uploadHotTable(int paceSeconds) throws InterruptedException {
+    private Uploaded uploadHotTable(int paceSeconds) throws IOException, InterruptedException {
         TableModel table = model.table(Dataset.HOT);
         CsvFile csv = new CsvFile(dataset, Dataset.HOT, table.nextFile());
         String key = UUID.randomUUID().toString();
         table.uploadOpened();
         BulkUpload upload = new BulkUpload(csv, hotFile(csv.file()), senders, model.findings, paceSeconds);
-        Reply reply = data.parts == 0 ? upload.inOneRequest(key) : upload.inParts(key, data.parts, bulkControl);
+        Reply reply = data.curl
+                ? upload.withCurl(cluster, key)
+                : data.parts == 0 ? upload.inOneRequest(key) : upload.inParts(key, data.parts, bulkControl);
         return new Uploaded(upload, committed(Dataset.HOT, reply));
     }
 
