@@ -93,19 +93,23 @@ final class Lane {
     }
 
     private @Nullable Link readyLink(Routes.Route route, PendingLookup lookup) {
+        Link lastResort = null;
         int first = route.preferred();
         for (int rank = 0; rank < route.targets.size(); rank++) {
             Routes.Target target = route.targets.get((first + rank) % route.targets.size());
             Link link = links.get(target);
             if (link == null || link.isDueForReconnect()) {
-                links.put(target, new Link(this, target, loop, token, tls));
+                links.put(target, new Link(this, target, loop, token, tls, link != null));
             } else if (link.isReady() && !lookup.sentOn.contains(link) && !lookup.asked.contains(target)) {
-                return link;
+                if (!link.isOnProbation()) {
+                    return link;
+                }
+                lastResort = lastResort == null ? link : lastResort;
             } else if (lookup.lastProblem == null) {
                 lookup.lastProblem = link.failure();
             }
         }
-        return null;
+        return lastResort;
     }
 
     private void pause(PendingLookup lookup) {

@@ -27,6 +27,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     private static final int GREETING_COMMANDS = 2;
     private static final long GREETING_MILLIS = 2000;
     private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private enum State {
         /** A frozen process still accepts connections, so no lookup is sent before the greeting is answered. */
@@ -44,15 +45,18 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final RespReader reader = new RespReader();
     private final Queue<Sent> owed = new ArrayDeque<>();
+    private final boolean replacesOne;
     private State state = State.GREETING;
     private int greetingsOwed = GREETING_COMMANDS;
     private @Nullable ByteBuf unflushed;
     private int silentTicks;
+    private long greetedAtNanos;
     private long closedAtNanos;
     private @Nullable Problem failure;
 
-    Link(Lane lane, Routes.Target target, EventLoop loop, String token, @Nullable SSLContext tls) {
+    Link(Lane lane, Routes.Target target, EventLoop loop, String token, @Nullable SSLContext tls, boolean replacesOne) {
         this.lane = lane;
+        this.replacesOne = replacesOne;
         this.target = target;
         ChannelFuture connected = new Bootstrap()
                 .group(loop)
@@ -112,6 +116,11 @@ final class Link extends ChannelInboundHandlerAdapter {
 
     boolean isReady() {
         return state == State.READY;
+    }
+
+    /** A node that has just come back may still be loading its copies, and would answer slowly through other nodes. */
+    boolean isOnProbation() {
+        return replacesOne && System.nanoTime() - greetedAtNanos < PROBATION_NANOS;
     }
 
     boolean isDueForReconnect() {
@@ -188,6 +197,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         }
         RespCursor.check(state == State.GREETING);
         if (--greetingsOwed == 0) {
+            greetedAtNanos = System.nanoTime();
             state = State.READY;
         }
     }

@@ -178,6 +178,21 @@ class LookupsTest {
     }
 
     @Test
+    void copyThatHasJustComeBackIsAskedOnlyWhenNoOtherCanAnswer() throws IOException {
+        lookups = almanac.openLookups(PATIENT);
+        FakeCopy restarted = answeringCopy(PRICES);
+        restarted.kill();
+        FakeCopy other = answeringCopy(PRICES);
+        restarted.revive();
+        restarted.version = 2;
+        assertThat(lookups.get(new Query(PRICES, List.of("k"), 2)).value(0, "node"))
+                .isEqualTo(restarted.id);
+
+        other.version = 2;
+        assertThat(answeringCopy(PRICES)).isSameAs(other);
+    }
+
+    @Test
     void staleCopyIsLeftForAFreshOne() {
         lookups = almanac.openLookups(PATIENT);
         FakeCopy cutOff = answeringCopy(PRICES);
