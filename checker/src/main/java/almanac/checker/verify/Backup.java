@@ -5,6 +5,7 @@ import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Recovered;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Json;
+import almanac.checker.record.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,9 @@ final class Backup {
             } else if (holds(earlier, write, version)) {
                 report.check(Promise.BACKUP_HOLDS, earlier.agreesWith(write), () -> earlier + " then " + write);
                 kept.add(earlier);
+            } else if (keptItsBase(earlier, write)) {
+                report.saw("uploads whose base a backup held, refused");
+                kept.add(write);
             } else if (report.check(
                     Promise.NO_VERSION_TWICE,
                     write.refused() || write.version() > jump,
@@ -111,6 +115,14 @@ final class Backup {
         }
         return earlier.endMicros() < recovered.backupStartMicros()
                 || earlier.startMicros() < recovered.backupEndMicros() && earlier.agreesWith(again);
+    }
+
+    /** The retry of an upload that was under way during the backup keeps its base, which the recovery came after. */
+    private boolean keptItsBase(Write earlier, Write again) {
+        return earlier.request() instanceof Request.Upload
+                && earlier.startMicros() < recovered.backupEndMicros()
+                && again.code().equals("conflict")
+                && again.version() == jump;
     }
 
     /** No table may hold a write that was sent after one that another table lacks was answered. */

@@ -57,13 +57,16 @@ final class Model {
         return after >= last ? 0 : eras.subMap(after, false, last, true).size();
     }
 
-    /** As {@link #erasBetween}, but a drop and the commit that makes the table again are one. */
+    /** As {@link #erasBetween}, but an era without a file counts only while it is the current one. */
     long uploadsBetween(long after, long last) {
-        return after >= last
-                ? 0
-                : eras.subMap(after, false, last, true).keySet().stream()
-                        .filter(version -> exists(version - 1))
-                        .count();
+        if (after >= last) {
+            return 0;
+        }
+        NavigableMap<Long, Era> later = eras.subMap(after, false, last, true);
+        return later.keySet().stream()
+                .filter(version ->
+                        version.equals(later.lastKey()) || !file(version).equals(DataFile.NONE))
+                .count();
     }
 
     DataFile file(long version) {

@@ -79,6 +79,21 @@ class BackupTest extends DoctoredRecord {
         assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
     }
 
+    @Test
+    void onlyAnUploadThatTheBackupCanHaveSeenKeepsItsBase() {
+        long start = nowMicros;
+        call("during", Step.WRITE, EMPTY_FILE, 200, uploaded(3, 2, 0, 1));
+        long end = nowMicros;
+        call("after", Step.WRITE, EMPTY_FILE, 200, uploaded(4, 3, 0, 1));
+        lose(start, end);
+        recovered("table", JUMP, "x");
+        String conflict = "{'error':{'code':'conflict','version':1000}}";
+        call("during", Step.WRITE, EMPTY_FILE, 409, conflict);
+        assertThat(broken()).isEmpty();
+        call("after", Step.WRITE, EMPTY_FILE, 409, conflict);
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
+    }
+
     private void lose(long backupStartMicros, long backupEndMicros) {
         record.add(new Entry.Recovered(backupStartMicros, backupEndMicros, nowMicros));
     }

@@ -172,7 +172,8 @@ class VerifierTest extends DoctoredRecord {
     @Test
     void catchesChangesThatExpireWithUploads() {
         for (long version = 3; version < 9; version++) {
-            call("upload" + version, Step.WRITE, EMPTY_FILE, 200, uploaded(version, version - 1, 0, 1));
+            Upload upload = new Upload(new DataFile(version, 0, false), Options.NONE, false, false, Intent.COMMIT);
+            call("upload" + version, Step.WRITE, upload, 200, uploaded(version, version - 1, 0, 1));
         }
         call("", Step.READ, new Request.Scan(2L, false), 410, error("version_expired"));
         assertThat(broken()).isEmpty();
