@@ -1,0 +1,157 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.engine.Role;
+import almanac.engine.catalog.Family;
+import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Every release reads what each earlier one wrote. If this fails, mend the code: an archive of a release that is out is never
+ * written again. {@link FrozenFormatsWriter} makes the archives.
+ */
+class FrozenFormatsTest {
+    static final Path ARCHIVES = Path.of("src/test/frozen");
+    static final String TRANSCRIPT = "transcript.json";
+
+    private static final Set<String> VARYING = Set.of("stale", "message", "used", "progress", "limits");
+    private static final Set<String> VARYING_AFTER_RECOVERY =
+            Set.of("stale", "message", "used", "limits", "version", "oldest_version");
+    private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
+
+    /**
+     * What the cluster said before it was stopped, in the order in which to ask again.
+     *
+     * @param lasting what a backup keeps
+     * @param past history, uploads and the retries of writes
+     * @param onward writes that finish what was left open, and their effects
+     */
+    record Transcript(List<Exchange> lasting, List<Exchange> past, List<Exchange> onward) {}
+
+    private final List<LocalCluster> clusters = new ArrayList<>();
+    private Installation almanac;
+
+    static List<Path> archives() throws IOException {
+        return list(ARCHIVES);
+    }
+
+    @BeforeEach
+    void install(@TempDir Path home) throws IOException {
+        almanac = Installation.in(home);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        for (LocalCluster cluster : clusters) {
+            cluster.retire();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("archives")
+    void clusterStartsOnAnEarlierReleasesFolderAndReadsAllOfIt(Path archive) throws Exception {
+        Transcript transcript = unpack(archive);
+        ClusterConfig frozen = ClusterFiles.read(almanac.home().resolve("cluster/cluster.json"));
+        ClusterConfig config =
+                new ClusterConfig(frozen.folder(), onFreePorts("ports").nodes(), frozen.settings());
+        config.write();
+        List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies"));
+        for (Path file : copies) {
+            Files.setLastModifiedTime(file, LONG_AGO);
+        }
+        clusters.add(LocalCluster.open(config.folder()));
+        clusters.getLast().up();
+
+        try (OperatorMap map = new OperatorMap(config, new PeerNetwork(config.secret()))) {
+            OperatorMap.Records records = map.read();
+            for (Family<?> family : FrozenFormatsWriter.FAMILIES) {
+                assertThat(records.of(family)).as(family.prefix()).isNotEmpty();
+            }
+        }
+        replay(transcript.lasting(), config, VARYING);
+        replay(transcript.past(), config, VARYING);
+        for (Path file : copies) {
+            assertThat(Files.getLastModifiedTime(file))
+                    .as("%s is used as it is", file)
+                    .isEqualTo(LONG_AGO);
+        }
+        replay(transcript.onward(), config, VARYING);
+    }
+
+    @ParameterizedTest
+    @MethodSource("archives")
+    void earlierReleasesBackupIsRecovered(Path archive) throws Exception {
+        Transcript transcript = unpack(archive);
+        ClusterConfig config = onFreePorts("recovered");
+        clusters.add(LocalCluster.open(config.folder()));
+        // With a version given, a clock that reads before the backup is no obstacle.
+        almanac.ok("recover backups --dir recovered --above-version 1000");
+        replay(transcript.lasting(), config, VARYING_AFTER_RECOVERY);
+    }
+
+    /** One process with every role. */
+    static ClusterConfig create(Path folder, Map<String, String> settings) throws IOException {
+        ClusterFiles.Member only = new ClusterFiles.Member("127.0.0.1", List.of(Role.values()));
+        return ClusterFiles.create(folder, List.of(only), Ports.findFree(), settings);
+    }
+
+    static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
+    }
+
+    private ClusterConfig onFreePorts(String folder) throws IOException {
+        return create(almanac.home().resolve(folder), Map.of());
+    }
+
+    private Transcript unpack(Path archive) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+            copy(zip.getPath("/"), almanac.home());
+        }
+        return JsonMapper.shared().readValue(almanac.home().resolve(TRANSCRIPT), Transcript.class);
+    }
+
+    /** Leaves out what only a running process needs. */
+    static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Path target = to.resolve(from.relativize(file).toString());
+                if (Files.isDirectory(file)) {
+                    Files.createDirectories(target);
+                } else if (!file.getFileName().toString().matches("pid|node\\.log|.*lock")) {
+                    Files.copy(file, target);
+                }
+            }
+        }
+    }
+
+    private static void replay(List<Exchange> exchanges, ClusterConfig config, Set<String> varying) throws Exception {
+        assertThat(exchanges).isNotEmpty();
+        for (Exchange exchange : exchanges) {
+            exchange.assertRepeatsOn(config, varying);
+        }
+    }
+}

@@ -1,0 +1,291 @@
+package almanac.cli;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Hold;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Recovered;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.upkeep.Sweep;
+import almanac.engine.upload.Part;
+import almanac.engine.upload.Upload;
+import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
+import almanac.server.node.Patiently;
+import almanac.server.pointer.PointerService;
+import almanac.server.s3.ObjectStores;
+import almanac.server.store.ClosableObjectStore;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Writes a release's archive for {@link FrozenFormatsTest}, through a real cluster. The build doesn't run it: {@code
+ * bin/freeze} does. Large values repeat one letter, so the archive stays small.
+ */
+class FrozenFormatsWriter {
+    /** Tenants, their limits and tokens are read through the API instead. */
+    static final List<Family<?>> FAMILIES = List.of(
+            Pointer.FAMILY,
+            Placement.FAMILY,
+            Upload.FAMILY,
+            Part.FAMILY,
+            Claims.Claim.FAMILY,
+            Horizon.FAMILY,
+            Sweep.FAMILY,
+            Hold.FAMILY,
+            Draining.FAMILY,
+            Recovered.FAMILY);
+
+    private static final String ACME = "/v1/tenants/acme";
+    private static final String PRICES = ACME + "/tables/prices";
+    private static final String WIDE = ACME + "/tables/wide";
+    private static final String DROPPED = ACME + "/tables/dropped";
+    private static final String HOSTS = "/v1/tenants/other/tables/hosts";
+    private static final int WIDE_ROWS = 300;
+    private static final int WIDE_BYTES = 4000;
+
+    private final List<Exchange> lasting = new ArrayList<>();
+    private final List<Exchange> past = new ArrayList<>();
+    private final List<Exchange> onward = new ArrayList<>();
+    private final List<String> uploads = new ArrayList<>();
+    private final List<String> tokens = new ArrayList<>();
+    private ClusterConfig config;
+    private int writes;
+
+    @Test
+    void write(@TempDir Path home) throws Exception {
+        String release = requireNonNull(System.getProperty("release"), "name the release with -Drelease");
+        Installation almanac = Installation.in(home);
+        config = FrozenFormatsTest.create(home.resolve("cluster"), Map.of("compress_data_files", "true"));
+        PointerService.format(config, config.nodes().getFirst());
+        LocalCluster cluster = LocalCluster.open(config.folder());
+        Path frozen = Files.createDirectory(home.resolve("frozen"));
+        try {
+            cluster.up();
+            writeAccess();
+            writeSmallTables();
+            writeWideTable();
+            // A restart puts all this in the pointer's snapshot, and leaves the packs to be folded.
+            cluster.down();
+            cluster.up();
+            awaitObjects("segment/");
+            String open = writeTheLatest();
+            almanac.ok("backup frozen/backups --dir cluster");
+            addRareRecords();
+            awaitObjects("pack/", "base/", "run/", "part/");
+            readEverything(open);
+            cluster.killAll();
+            FrozenFormatsTest.copy(config.folder(), frozen.resolve("cluster"));
+            cluster.up();
+            goOn(open);
+        } finally {
+            cluster.retire();
+        }
+        JsonMapper.shared()
+                .writerWithDefaultPrettyPrinter()
+                .writeValue(
+                        frozen.resolve(FrozenFormatsTest.TRANSCRIPT),
+                        new FrozenFormatsTest.Transcript(lasting, past, onward));
+        Path archive = Files.createDirectories(FrozenFormatsTest.ARCHIVES).resolve(release + ".zip");
+        Files.deleteIfExists(archive);
+        try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
+            FrozenFormatsTest.copy(frozen, zip.getPath("/"));
+        }
+        assertThat(Files.size(archive)).isLessThan(300_000);
+    }
+
+    private void writeAccess() throws Exception {
+        send("PUT", ACME, "");
+        send("PUT", "/v1/tenants/other", "");
+        send("PATCH", ACME, "{'tables':50}");
+        tokens.add(write("POST", ACME + "/tokens", "{'access':'write'}")
+                .required("token")
+                .asString());
+        tokens.add(write("POST", "/v1/tokens", "{'access':'read'}")
+                .required("token")
+                .asString());
+        JsonNode revoked = send("POST", ACME + "/tokens", "{'access':'read'}");
+        send("DELETE", ACME + "/tokens/" + revoked.required("id").asString(), "");
+        tokens.add(revoked.required("token").asString());
+    }
+
+    private void writeSmallTables() throws Exception {
+        replace(PRICES, "", "sku,name,price\na,Apple,1\nb,Bread,2\nc,\"Corn, sweet\",3\nd,Dates,4\nключ,Clé,5\n");
+        write("PUT", PRICES + "/rows/e", "{'name':'Eggs','price':'6'}");
+        write("PATCH", PRICES + "/rows/a", "{'name':'Apples'}");
+        write("PATCH", PRICES + "/rows/b", "{'price':'2.50'}");
+        write("DELETE", PRICES + "/rows/d", "");
+        past.add(exchange("PATCH", PRICES + "/rows/late", "", "refused", "{'price':'0'}", 404));
+        write("PUT", PRICES + "/rows/late", "{'name':'It would now take the refused patch'}");
+
+        String racing = PRICES + "/uploads/"
+                + write("POST", PRICES + "/uploads", "").required("upload").asString();
+        write("PATCH", PRICES + "/rows/c", "{'name':'Corn'}");
+        send(
+                "PUT",
+                racing + "/parts/1",
+                "sku,name,price\na,Apple,1\nb,Bread,7\nc,\"Corn, sweet\",8\nd,Dates,4\nключ,Clé,5\n");
+        JsonNode counts = write("POST", racing + "/commit", "{'parts':1}");
+        assertThat(List.of("rebased_edits", "kept_edits", "overwritten_edits"))
+                .allMatch(count -> counts.required(count).asInt() > 0);
+        uploads.add(racing);
+
+        write("PUT", DROPPED, "{'key':'k','columns':['k','v']}");
+        write("PUT", DROPPED + "/rows/k", "{'v':'gone'}");
+        write("DELETE", DROPPED, "");
+
+        replace(HOSTS, "?key=host", "team,host\nweb,h1\ndata,h2\n");
+        replace(HOSTS, "?allow_schema_change=true", "host,team,rack\nh1,web,r1\nh3,web,r2\n");
+        write("POST", HOSTS + "/restore", "{'version':1}");
+        send("PATCH", HOSTS, "{'copies':1,'overwrite_edits':true}");
+        // Enough versions for merged runs, and for the links that skip.
+        for (int host = 0; host < 40; host++) {
+            write("PUT", HOSTS + "/rows/h" + host % 25, "{'team':'team " + host + "'}");
+        }
+    }
+
+    /** Its base and the run of the edits that the second upload keeps are objects of their own, and are mapped. */
+    private void writeWideTable() throws Exception {
+        replace(WIDE, "", wideFile("old"));
+        write(
+                "POST",
+                WIDE + "/edits",
+                IntStream.range(0, WIDE_ROWS)
+                        .mapToObj(row -> row % 20 == 0
+                                ? "{'op':'delete','key':'k%d'}".formatted(row)
+                                : "{'op':'put','key':'new%d','row':{'text':'%s'}}"
+                                        .formatted(row, "e".repeat(WIDE_BYTES)))
+                        .collect(Collectors.joining(",", "{'edits':[", "]}")));
+        replace(WIDE, "", wideFile("new"));
+    }
+
+    /** These stay in packs and in the pointer's log. Returns an upload that is left open. */
+    private String writeTheLatest() throws Exception {
+        write("PATCH", WIDE + "/rows/k1", "{'label':'patched'}");
+        write("DELETE", WIDE + "/rows/new1", "");
+        String open = PRICES + "/uploads/"
+                + write("POST", PRICES + "/uploads", "").required("upload").asString();
+        send("PUT", open + "/parts/1", "sku,name,price\na,Apple,9\nb,Bread,7\nc,\"Corn, sweet\",8\n");
+        write("PUT", PRICES + "/rows/f", "{'name':'Figs','price':'10'}");
+        return open;
+    }
+
+    /** A healthy cluster has none of these, and with these values they change nothing. */
+    private void addRareRecords() {
+        try (OperatorMap map = new OperatorMap(config, new PeerNetwork(config.secret()))) {
+            map.set(Hold.FAMILY, "frozen", new Hold(1));
+            map.set(Draining.FAMILY, "removed-1", new Draining(1));
+            map.set(Recovered.FAMILY, "", new Recovered(0));
+            map.set(Sweep.FAMILY, "0000000000000001", new Sweep(1, List.of(-1L)));
+        }
+    }
+
+    private void readEverything(String open) throws Exception {
+        for (String path : List.of("/v1/tenants", ACME, ACME + "/tables")) {
+            lasting.add(read(path));
+        }
+        for (String token : tokens) {
+            lasting.add(exchange("GET", "/v1/whoami", token, "", "", token.equals(tokens.getLast()) ? 401 : 200));
+        }
+        lasting.add(exchange("GET", DROPPED, "", "", "", 404));
+        past.add(read(DROPPED + "/export?version=2"));
+        for (String table : List.of(PRICES, WIDE, HOSTS)) {
+            long latest = read(table).reply().required("version").asLong();
+            Exchange rows = read(table + "/rows?limit=10000");
+            String key = rows.reply().required("key").asString();
+            String keys = rows.reply()
+                    .required("rows")
+                    .valueStream()
+                    .map(row -> row.required(key).toString())
+                    .collect(Collectors.joining(","));
+            String lookup = "{'min_version':%d,'keys':['d','k0','new1',%s]}".formatted(latest, keys);
+            lasting.addAll(List.of(
+                    exchange("POST", table + "/lookup", "", "", lookup, 200), read(table), read(table + "/export")));
+            past.addAll(List.of(
+                    read(table + "/history"), read(table + "/changes?after=0&limit=10000"), read(table + "/inspect")));
+            for (long version = 1; version < latest; version++) {
+                past.add(read(table + "/export?version=" + version));
+            }
+        }
+        for (String upload : uploads) {
+            past.addAll(List.of(read(upload), read(upload + "/edits?limit=10000")));
+        }
+        past.add(read(open));
+    }
+
+    /** The upload's rebase needs to know which cells were edited, and when. */
+    private void goOn(String open) throws Exception {
+        onward.add(exchange("POST", open + "/commit", "", "finish", "{'parts':1}", 200));
+        onward.add(read(PRICES + "/export"));
+        onward.add(exchange("PATCH", WIDE + "/rows/k2", "", "onward", "{'label':'later'}", 200));
+        onward.add(read(WIDE + "/rows/k2?min_version="
+                + onward.getLast().reply().required("version").asLong()));
+    }
+
+    private void awaitObjects(String... prefixes) throws Exception {
+        try (ClosableObjectStore store = ObjectStores.open(config, new PeerNetwork(config.secret()))) {
+            for (String prefix : prefixes) {
+                Installation.await("the store has a " + prefix, () -> {
+                    List<ObjectStore.Listed> found = Patiently.await(() -> store.list(prefix, "", 1));
+                    return !found.isEmpty();
+                });
+            }
+        }
+    }
+
+    private static String wideFile(String label) {
+        return IntStream.range(0, WIDE_ROWS)
+                .mapToObj(row -> "k%d,%s,%s\n".formatted(row, row % 20 == 0 ? "same" : label, "f".repeat(WIDE_BYTES)))
+                .collect(Collectors.joining("", "id,label,text\n", ""));
+    }
+
+    private void replace(String table, String query, String csv) throws Exception {
+        uploads.add(table + "/uploads/"
+                + write("POST", table + "/replace" + query, csv)
+                        .required("upload")
+                        .asString());
+    }
+
+    /** The test sends it again under its key, and must get the same outcome. */
+    private JsonNode write(String method, String path, String body) throws Exception {
+        past.add(exchange(method, path, "", "write-" + writes++, body, 200));
+        return past.getLast().reply();
+    }
+
+    private JsonNode send(String method, String path, String body) throws Exception {
+        return exchange(method, path, "", "", body, 200).reply();
+    }
+
+    private Exchange read(String path) throws Exception {
+        return exchange("GET", path, "", "", "", 200);
+    }
+
+    /** JSON is written with single quotes here. */
+    private Exchange exchange(String method, String path, String token, String key, String body, int status)
+            throws Exception {
+        Exchange exchange = new Exchange.Request(method, path, token, key, body.replace('\'', '"')).sendTo(config);
+        assertThat(exchange.status())
+                .as("%s %s: %s", method, path, exchange.reply())
+                .isEqualTo(status);
+        return exchange;
+    }
+}
