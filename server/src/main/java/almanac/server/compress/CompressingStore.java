@@ -64,12 +64,7 @@ public final class CompressingStore implements ClosableObjectStore {
     public static boolean isWanted(ClusterConfig cluster, boolean remoteStore) {
         return cluster.settings().containsKey(SETTING)
                 ? cluster.isOn(SETTING)
-                : remoteStore
-                        || cluster.nodes().stream()
-                                        .map(NodeConfig::host)
-                                        .distinct()
-                                        .count()
-                                > 1;
+: remoteStore || cluster.spansHosts();
     }
 
     @Override

@@ -116,6 +116,10 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         return value == null ? otherwise : Long.parseLong(value);
     }
 
+    public boolean spansHosts() {
+        return nodes.stream().map(NodeConfig::host).distinct().count() > 1;
+    }
+
     public boolean usesTls() {
         return isOn(TLS);
     }

@@ -1,5 +1,6 @@
 package almanac.server.net;
 
+import io.vertx.core.net.NetworkOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.server.config.ClusterConfig;
@@ -23,26 +24,34 @@ import org.jspecify.annotations.Nullable;
 public final class PeerNetwork {
     private static final String SECRET_HEADER = "almanac-node-secret";
 
+    private static final int BULK_WINDOW_KIB = 192;
+
+    private final int bulkWindowBytes;
     private final String secret;
     private final byte[] secretBytes;
     private final @Nullable Tls tls;
 
     /** A network without TLS, whatever the cluster uses. For tests. */
     public PeerNetwork(String secret) {
-        this(secret, null);
+        this(secret, null, 0);
     }
 
     /** @throws UnsafeNetworkException if the node's certificate won't do, or it needs one and has none */
     public static PeerNetwork of(ClusterConfig cluster, NodeConfig self) throws UnknownHostException {
-        return new PeerNetwork(cluster.secret(), Tls.of(cluster, self));
+        return new PeerNetwork(cluster.secret(), Tls.of(cluster, self), bulkWindowBytes(cluster));
     }
 
     /** For an operator's command, which calls nodes and listens on no port. */
     public static PeerNetwork forOperator(ClusterConfig cluster) {
-        return new PeerNetwork(cluster.secret(), Tls.trusting(cluster));
+        return new PeerNetwork(cluster.secret(), Tls.trusting(cluster), 0);
     }
 
-    private PeerNetwork(String secret, @Nullable Tls tls) {
+    private static int bulkWindowBytes(ClusterConfig cluster) {
+        return (int) cluster.setting("bulk_window_kib", cluster.spansHosts() ? BULK_WINDOW_KIB : 0) << 10;
+    }
+
+    private PeerNetwork(String secret, @Nullable Tls tls, int bulkWindowBytes) {
+        this.bulkWindowBytes = bulkWindowBytes;
         this.tls = tls;
         this.secret = secret;
         this.secretBytes = secret.getBytes(UTF_8);
@@ -72,6 +81,17 @@ public final class PeerNetwork {
                 .setPort(port)
                 .setTcpNoDelay(true)
                 .setReuseAddress(true));
+    }
+
+    /**
+     * Bounds what a bulk sender has on its way to this node. Left alone, TCP fills the link's queues with megabytes,
+     * and every lookup waits behind them.
+     */
+    public <T extends NetworkOptions> T forBulk(T options) {
+        if (bulkWindowBytes > 0) {
+            options.setReceiveBufferSize(bulkWindowBytes);
+        }
+        return options;
     }
 
     /** Turns TLS on for a port, if the cluster uses it. */

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import io.vertx.core.http.HttpClientOptions;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.ErrorCode;
@@ -77,8 +78,9 @@ final class Line {
         this.lane = lane;
         this.network = network;
         this.context = ((VertxInternal) loops).createEventLoopContext();
+        HttpClientOptions options = network.clientOptions().setMaxChunkSize(IncomingBody.CHUNK_BYTES);
         this.client = loops.httpClientBuilder()
-                .with(network.clientOptions().setMaxChunkSize(IncomingBody.CHUNK_BYTES))
+                .with(lane == Lane.BULK ? network.forBulk(options) : options)
                 .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_NODE).setMaxWaitQueueSize(MAX_WAITING_PER_NODE))
                 .withConnectHandler(
                         connection -> IncomingBody.prepare(connection).exceptionHandler(reportedByItsCall -> {}))
