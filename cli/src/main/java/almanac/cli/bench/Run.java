@@ -59,7 +59,9 @@ final class Run {
         EventLoop control = loops.create("control");
         committers = nodes(control, Role.COMMIT, "control");
         builders = nodes(control, Role.BUILD, "upload");
-        var builder = cluster.with(Role.BUILD).getFirst();
+        // By the seed, so that runs that share a cluster can use different builders.
+        var builder = cluster.with(Role.BUILD)
+                .get(Math.floorMod(data.seed, cluster.with(Role.BUILD).size()));
         bulkControl = new HttpNodes(control, List.of(builder), credentials, model.findings, "upload");
         senders = IntStream.range(0, Math.clamp(data.parts, 1, data.uploadConnections))
                 .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), credentials, data.uploadConnections))
