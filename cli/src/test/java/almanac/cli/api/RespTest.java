@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -96,6 +98,37 @@ class RespTest extends ApiContract {
     }
 
     @Test
+    void connectionsThatAskAtOnceEachGetTheirOwnReplies() throws IOException {
+        List<String> commands = Stream.of(" 1 a", " 1 b", " 1 c z", " 1 z", " x a")
+                .map(rest -> "LOOKUP " + prices + rest + "\r\n")
+                .collect(Collectors.toCollection(ArrayList::new));
+        commands.add("ECHO me\r\n");
+        http.get(table + "/rows/a?min_version=1").ok();
+        Map<String, String> alone = new HashMap<>();
+        for (String command : commands) {
+            alone.put(command, repliesTo(command));
+        }
+        Map<Wire, StringBuilder> expected = new LinkedHashMap<>();
+        for (int number = 0; number < 24; number++) {
+            expected.put(connect("serve-1").send("AUTH " + http.token() + "\r\n"), new StringBuilder());
+        }
+        Random random = new Random(2);
+        for (int round = 0; round < 200; round++) {
+            for (Map.Entry<Wire, StringBuilder> connection : expected.entrySet()) {
+                String command = commands.get(random.nextInt(commands.size()));
+                connection.getKey().send(command);
+                connection.getValue().append(alone.get(command));
+            }
+        }
+        for (Map.Entry<Wire, StringBuilder> connection : expected.entrySet()) {
+            try (Wire wire = connection.getKey()) {
+                assertThat(lookupReplies(wire.endOutput()))
+                        .isEqualTo(connection.getValue().toString());
+            }
+        }
+    }
+
+    @Test
     void clientThatClosesItsSideStillGetsItsReplies() throws IOException {
         try (Wire wire = connect("serve-1")) {
             wire.send("AUTH %s\r\nWAITMS 20\r\nLOOKUP %s 9 a\r\nPING\r\nPI".formatted(http.token(), prices));
@@ -159,12 +192,16 @@ class RespTest extends ApiContract {
         }
     }
 
-    /** Without the stale labels, which depend on the machine's pace. */
     private String repliesTo(String commands) throws IOException {
         try (Wire wire = connect("serve-1")) {
             wire.send("AUTH " + http.token() + "\r\nWAITMS 0\r\n" + commands + "QUIT\r\n");
-            return wire.rest().replace("+OK\r\n", "").replace(":1\r\n:1\r\n", ":1\r\n:0\r\n");
+            return lookupReplies(wire);
         }
+    }
+
+    /** Without the stale labels, which depend on the machine's pace. */
+    private static String lookupReplies(Wire wire) throws IOException {
+        return wire.rest().replace("+OK\r\n", "").replace(":1\r\n:1\r\n", ":1\r\n:0\r\n");
     }
 
     private Wire connect(String id) throws IOException {

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.Limits;
 import almanac.engine.TableName;
 import almanac.format.Keys;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Small lookups of one table that came in a row. Probed as one batch, their cache misses overlap. Adding one allocates
+ * Small lookups of one table that came in a row, on any connections. Probed as one batch, their cache misses overlap. Adding one allocates
  * nothing.
  */
 final class Gathered {
@@ -23,11 +25,12 @@ final class Gathered {
     private final int[] firstKeys = new int[MAX_KEYS + 1];
 
     private final long[] minVersions = new long[MAX_KEYS];
+    private final List<RespConnection> askers = new ArrayList<>(MAX_KEYS);
     private @Nullable TableName table;
-    private int count;
 
     /** Takes the keys of a {@code LOOKUP}, unless they are for another table or there is no room. */
-    boolean add(TableName of, long minVersion, RespParser command, int firstKey) {
+    boolean add(RespConnection asker, TableName of, long minVersion, RespParser command, int firstKey) {
+        int count = count();
         int index = firstKeys[count];
         int position = keyStart(index);
         if ((count > 0 && !of.equals(table))
@@ -37,13 +40,18 @@ final class Gathered {
         }
         command.copyFrom(firstKey, keyBytes, position, keyEnds, index);
         table = of;
-        minVersions[count++] = minVersion;
-        firstKeys[count] = index + command.count() - firstKey;
+        askers.add(asker);
+        minVersions[count] = minVersion;
+        firstKeys[count + 1] = index + command.count() - firstKey;
         return true;
     }
 
     int count() {
-        return count;
+        return askers.size();
+    }
+
+    RespConnection asker(int lookup) {
+        return askers.get(lookup);
     }
 
     TableName table() {
@@ -74,7 +82,7 @@ final class Gathered {
     }
 
     void clear() {
-        count = 0;
+        askers.clear();
     }
 
     private int keyStart(int index) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
+import almanac.engine.serve.Answer;
+import almanac.format.Keys;
 import almanac.server.http.Failures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -48,7 +50,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final Session session;
     private final Turn turn;
     private final RespWriter out;
-    private final Gathered gathered;
     private final Channel channel;
     private @Nullable ScheduledFuture<?> stallCheck;
     private int awaitedKeys;
@@ -64,7 +65,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.session = session;
         this.turn = turn;
         this.out = turn.out;
-        this.gathered = turn.gathered;
         this.channel = channel;
     }
 
@@ -129,33 +129,32 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    /** Leaves what the turn shares empty, whatever happens, since the next connection may be another tenant's. */
-    void takeTurn() {
+    /** Its last lookups may be left among those gathered. */
+    void runCommands() {
         awaitsTurn = false;
-        try {
-            runCommands();
-        } catch (RuntimeException | Error failure) {
-            Failures.problemOf(failure);
-            channel.close();
-        } finally {
-            gathered.clear();
-            out.truncate(0);
-        }
-    }
-
-    private void runCommands() {
         session.checkToken();
         while (!ending && hasRoom() && nextCommand()) {
             suspect &= !session.hasToken();
             if (!parser.is(0, "LOOKUP") || !gather()) {
-                answerGathered();
+                turn.answerGathered();
                 reply(() -> session.execute(parser));
                 ending = session.hasQuit();
             }
         }
-        answerGathered();
-        emit();
-        channel.config().setAutoRead(ending || hasRoom());
+    }
+
+    void answer(Keys keys, int first, int count, Answer answer) {
+        turn.lendWriterTo(this);
+        session.write(keys, first, count, answer);
+        emitIfLarge();
+    }
+
+    void answerAlone(int lookup) {
+        reply(() -> session.answer(turn.gathered, lookup));
+    }
+
+    void close() {
+        channel.close();
     }
 
     private boolean hasRoom() {
@@ -172,7 +171,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             ending = inputEnded && !more;
             return more;
         } catch (AlmanacException unreadable) {
-            answerGathered();
+            turn.answerGathered();
+            turn.lendWriterTo(this);
             out.error(unreadable.problem());
             ending = true;
             return false;
@@ -180,37 +180,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean gather() {
-        if (session.gather(parser, gathered)) {
+        if (session.gather(this, parser, turn.gathered)) {
             return true;
         }
-        answerGathered();
-        return session.gather(parser, gathered);
-    }
-
-    private void answerGathered() {
-        if (gathered.count() > 1 && answeredTogether()) {
-            emitIfLarge();
-        } else {
-            for (int index = 0; index < gathered.count(); index++) {
-                int lookup = index;
-                reply(() -> session.answer(gathered, lookup));
-            }
-        }
-        gathered.clear();
-    }
-
-    private boolean answeredTogether() {
-        int sizeBefore = out.size();
-        try {
-            return session.answerTogether(gathered);
-        } catch (RuntimeException _) {
-            // Run one by one, each gets an error of its own.
-            out.truncate(sizeBefore);
-            return false;
-        }
+        turn.answerGathered();
+        return session.gather(this, parser, turn.gathered);
     }
 
     private void reply(Supplier<Session.@Nullable Later> command) {
+        turn.lendWriterTo(this);
         int sizeBefore = out.size();
         Session.Later later = null;
         try {
@@ -269,7 +247,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     /** Sends what the writer holds, or queues it behind the replies that are still to come. */
-    private void emit() {
+    void emit() {
         if (out.size() == 0) {
             return;
         }
@@ -295,6 +273,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     /** The last reply is followed by a half close: a full one, with input unread, could destroy it on its way. */
     void flush() {
+        channel.config().setAutoRead(ending || hasRoom());
         if (!ending || !queue.isEmpty()) {
             channel.flush();
         } else if (inputEnded) {

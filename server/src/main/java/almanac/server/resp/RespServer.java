@@ -36,7 +36,7 @@ public final class RespServer {
                 .setTcpNoDelay(true)
                 .setTcpKeepAlive(true);
         Supplier<Deployable> server = () -> _ -> {
-            Turn turn = new Turn();
+            Turn turn = new Turn(engine.lookups());
             return vertx.createNetServer(options)
                     .connectHandler(socket -> takeOver(socket, turn))
                     // A failed handshake is the client's to report.

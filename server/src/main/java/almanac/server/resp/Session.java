@@ -115,28 +115,18 @@ final class Session {
     }
 
     /** Adds a {@code LOOKUP} to those gathered, unless it doesn't fit or is to be refused. */
-    boolean gather(RespParser command, Gathered gathered) {
+    boolean gather(RespConnection asker, RespParser command, Gathered gathered) {
         long minVersion = minVersion(command);
         try {
-            return minVersion >= 0 && gathered.add(readableTable(command), minVersion, command, FIRST_KEY);
+            return minVersion >= 0 && gathered.add(asker, readableTable(command), minVersion, command, FIRST_KEY);
         } catch (AlmanacException _) {
             return false;
         }
     }
 
-    /** Answers them all from this node's copy, or returns false and writes nothing. */
-    boolean answerTogether(Gathered gathered) {
-        int count = gathered.count();
-        Keys keys = gathered.keys(0, count);
-        Answer here = engine.lookups().tryHere(gathered.table(), keys, gathered.minVersion(0, count));
-        if (here == null) {
-            return false;
-        }
-        for (int lookup = 0; lookup < count; lookup++) {
-            int first = gathered.firstKey(lookup);
-            out.answer(keys, first, gathered.firstKey(lookup + 1) - first, here, resp3);
-        }
-        return true;
+    /** Writes the reply to a lookup whose keys were probed among others. */
+    void write(Keys keys, int first, int count, Answer answer) {
+        out.answer(keys, first, count, answer, resp3);
     }
 
     /** Answers one of those gathered, as {@link #execute} would. */
