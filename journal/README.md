@@ -22,6 +22,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Copies and lookups
 
 - [Whole-table copies, beside sharded ones](whole-table-copies.md)
+- [Copies pull commits; committers don't push them](push-or-pull.md)
 - [Where copies go](placement.md)
 - [The HTTP and RESP layer](http-and-resp.md)
 - [The client: getting round a node that is dead, frozen or behind](client.md)

@@ -34,6 +34,13 @@ polls with doubling pauses. A second connection for waiting lookups would have h
 double a wait; measured, a lookup straight after its own edit took 1.4 ms at the median and 9 ms at p99. Forwarded lookups have
 their own connections for the same reason.
 
+**A round asks each copy once** (reasoned). The client used to count tries. While another copy's connection was not ready, or
+another thread moved the table's preferred copy, the same lagging copy was asked and counted again, and the pauses began early. A
+lookup now remembers whom it has asked since its last pause.
+
+**A node that comes back waits 15 s** (reasoned). A restarted node greets before it has loaded its copies, and forwards meanwhile.
+Its replies trickle, so it is slow without being silent. A node that loads for longer than that is still exposed to this.
+
 **One copy for each table and client** (reasoned). Going round the copies spreads load best, but on a hot table each reply raises
 the token past what the next copy has, and lookups bounce. The price is that one client's hottest table loads one node.
 

@@ -1,6 +1,6 @@
 # The HTTP and RESP layer
 
-All figures are single runs on a shared 32-core machine with a load average of 200 to 300, so they are a rough guide.
+Unless it says otherwise, a figure is a single run on a shared and overloaded 32-core machine, and so a rough guide.
 Rates are for each second of the serving process's CPU time.
 
 ## A route table and hand-written encoders
@@ -32,6 +32,29 @@ table that arrive in a row are now gathered, up to 32 keys, and probed as a batc
 
 Java samples account for only about a quarter of the loop's time; the rest is native, presumably the read and the write
 that each round of 16 needs. Gathering does nothing for a pipeline that alternates between tables.
+
+## Beside Valkey
+
+**The first comparison was unfair to Almanac.** Its side was driven by the benchmark's checking client and had up to four event
+loops, while Valkey had a light client and one thread. Now one client, `RespLookups`, drives both, and Almanac has one loop. With that
+alone, on 20M rows, Almanac answered 0.8 times Valkey's keys a CPU second unpipelined, 0.8 times 16 deep, and 2.2 times in batches.
+
+**A round costs what its system calls cost.** The kernel had 45% of the samples at 16 deep, and 74% unpipelined. On loopback a write
+also runs the client's side of TCP and wakes its thread, which in a virtual machine is a fifth of an unpipelined lookup. Both servers
+pay this, once a round. Valkey's round of 16 costs only twice its round of one, so a server that did no work at all would be about 2.5
+times as fast: three times at this depth is out of reach over these sockets.
+
+| Tried | Result | |
+|---|---|---|
+| All connections that are ready run their commands, and then all write (`Turn`); small lookups are gathered without allocating | 16 deep: from 0.8 times Valkey to 1.1 | Kept |
+| Gathering across those connections | The probe's share of an unpipelined lookup fell from 9.3% to 3.8% | Kept |
+| Netty's io_uring transport | 16 deep: 596,000 and 617,000 keys a CPU second, against epoll's 742,000 and 768,000. Unpipelined: 67,000 and 69,000 against 59,000 and 64,000. The time is in TCP, not in entering the kernel | Dropped |
+| Huge pages for mapped files | In a C loop, no change on an idle machine: 290 ns for a lone miss and about 30 among 16, either way | Dropped |
+| Loops that do nothing but touch the index and the buckets | Separate runs suggested a fifth less. Alternating in one process showed 3%, and four other orders of touching were within 10% | Kept |
+
+The misses are the largest cost left in a batch, at 30% of the samples. The C loop overlaps them three to four times better.
+The likely cause is that each checked read of a mapping takes several loads of its own, and Java has no prefetch instruction. Reading by
+raw address would avoid the checks, but would crash the process where a read after an unmapping now fails safely.
 
 ## Offers to upgrade to HTTP/2 are declined
 
