@@ -56,22 +56,24 @@ final class Operator {
     private void replace(String role) throws IOException, InterruptedException {
         Node old = local.oneOf(random, role);
         String roles = String.join(",", old.roles());
+        // Stopping all pointer nodes takes an operator's consent if they also serve.
+        String force = "--force=" + (old.roles().size() > 1);
         int before = local.cluster().nodes().size();
         if (random.nextInt(3) == 0) {
             long start = recorder.nowMicros();
-            local.interrupt(Duration.ofMillis(random.nextInt(1000, 20_000)), "cluster", "add", roles);
-            local.operate("cluster", "restart", "--changed");
+            local.interrupt(Duration.ofMillis(random.nextInt(1000, 20_000)), "cluster", "add", roles, force);
+            local.operate("cluster", "restart", "--changed", force);
             Nemesis.note(recorder, "interrupted-add-" + roles, List.of(), start);
         }
         if (local.cluster().nodes().size() == before) {
-            command("add-" + roles, List.of(), "cluster", "add", roles);
+            command("add-" + roles, List.of(), "cluster", "add", roles, force);
         }
         Nemesis.awaitWhole(local, recorder, true);
         boolean dead = random.nextInt(3) == 0;
         if (dead) {
             local.kill(List.of(old));
         }
-        command((dead ? "remove-dead-" : "remove-") + roles, List.of(old), "cluster", "remove", old.id());
+        command((dead ? "remove-dead-" : "remove-") + roles, List.of(old), "cluster", "remove", old.id(), force);
     }
 
     private void backUp() throws IOException, InterruptedException {

@@ -9,15 +9,14 @@ import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
 import almanac.checker.workload.Http.Message;
 import almanac.checker.workload.Http.Reply;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
@@ -106,24 +105,19 @@ final class Uploader {
         while (csv[length - 1] != '\n') {
             length++;
         }
-        InputStream failing = new InputStream() {
-            @Override
-            public int read() throws IOException {
-                return read(new byte[1], 0, 1);
-            }
-
-            @Override
-            public int read(byte[] bytes, int offset, int count) throws IOException {
-                Session.pause(100);
-                throw new IOException("Cut short on purpose");
-            }
-        };
-        InputStream start = new ByteArrayInputStream(csv, 0, length);
+        ByteBuffer half = ByteBuffer.wrap(csv, 0, length);
         // The go-ahead says that the base is recorded, so from then on a retry must keep it.
         AtomicLong goAheadMicros = new AtomicLong(Long.MAX_VALUE);
-        BodyPublisher body = BodyPublishers.ofInputStream(() -> {
+        // Not ofInputStream, which now and then ends a body as if whole after its stream has thrown.
+        BodyPublisher body = BodyPublishers.fromPublisher(connection -> {
             goAheadMicros.set(session.recorder.nowMicros());
-            return new SequenceInputStream(start, failing);
+            SubmissionPublisher<ByteBuffer> bytes = new SubmissionPublisher<>(Thread::startVirtualThread, 1);
+            bytes.subscribe(connection);
+            bytes.submit(half.duplicate());
+            Thread.startVirtualThread(() -> {
+                Session.pause(100);
+                bytes.closeExceptionally(new IOException("Cut short on purpose"));
+            });
         });
         Map<String, String> headers =
                 method.equals("POST") ? Map.of("Idempotency-Key", key, "Expect", "100-continue") : Map.of();
