@@ -53,6 +53,13 @@ final class DataOptions {
     @Option(names = "--curl", description = "Send the file in one request with curl, as a user would.")
     boolean curl;
 
+    @Option(
+            names = "--set-up-uploads",
+            paramLabel = "N",
+            converter = Count.Positive.class,
+            description = "Tables made at once in the set-up. Default: ${DEFAULT-VALUE}.")
+    int setUpUploads = 256;
+
     DataOptions(int rows) {
         this.rows = rows;
     }

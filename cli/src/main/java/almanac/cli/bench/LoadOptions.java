@@ -114,6 +114,7 @@ final class LoadOptions {
     boolean kill;
 
     /** Whether edits get round a silent node, as the Java client's do. */
+    @Option(names = "--hedge", description = "Send a late edit to a second node too, as the Java client does.")
     boolean hedged;
 
     LoadOptions(int durationSeconds) {

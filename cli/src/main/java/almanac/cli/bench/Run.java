@@ -98,7 +98,7 @@ final class Run {
 
     /** Makes all tables from their first files, and waits until they are live. With 0 copies the cluster chooses. */
     void createTables(int copies) throws IOException, InterruptedException {
-        Parallel.forEach(dataset.tableCount() - 1, CONCURRENCY, number -> {
+        Parallel.forEach(dataset.tableCount() - 1, data.setUpUploads, number -> {
             int table = dataset.tableCount() - 1 - number;
             upload(table, new CsvFile(dataset, table, 0).bytes());
         });

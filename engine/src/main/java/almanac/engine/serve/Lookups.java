@@ -63,7 +63,7 @@ public final class Lookups {
         }
         boolean stale = requireNonNull(copies).isStale(copy);
         TableView view = copy.view;
-        if (view == null || view.version() < minVersion) {
+        if (view == null || view.version() < minVersion || (!charged && view.version() < copy.relayedVersion)) {
             return null;
         }
         if (!charged) {
@@ -93,35 +93,54 @@ public final class Lookups {
     public Answer lookup(Lookup lookup) {
         rates.chargeKeys(lookup.table().tenant(), lookup.keys().count());
         return bounded(lookup, () -> {
-            long deadline = node.nowMillis() + Math.min(lookup.waitMillis(), MAX_WAIT_MILLIS);
-            requireTable(lookup.table());
-            List<String> holders = holdersInOrder(lookup.table());
-            AlmanacException behind = null;
-            for (String holder : holders) {
-                long left = Math.max(0, deadline - node.nowMillis());
+            Copy copy = copies == null ? null : copies.get(lookup.table());
+            if (copy != null && copy.relayedVersion > lookup.minVersion()) {
                 try {
-                    return holder.equals(node.id())
-                            ? fromOwnCopy(lookup, left)
-                            : node.members()
-                                    .call(
-                                            holder,
-                                            new Lookup(lookup.table(), lookup.keys(), lookup.minVersion(), left),
-                                            left + 1000);
+                    return fromAnyCopy(new Lookup(lookup.table(), lookup.keys(), copy.relayedVersion, 0));
                 } catch (AlmanacException e) {
-                    // The token may come from another copy that this node forwarded to, and which is further on.
-                    if (e.code() == ErrorCode.VERSION_NOT_REACHED && !holder.equals(node.id())) {
-                        behind = e;
-                    } else if (e.code() != ErrorCode.UNAVAILABLE) {
+                    // With the copy that gave that version out of reach, an older answer is better than none.
+                    if (e.code() != ErrorCode.VERSION_NOT_REACHED && e.code() != ErrorCode.UNAVAILABLE) {
                         throw e;
                     }
                 }
             }
-            if (behind != null) {
-                throw behind;
-            }
-            requireTable(lookup.table());
-            throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");
+            return fromAnyCopy(lookup);
         });
+    }
+
+    private Answer fromAnyCopy(Lookup lookup) {
+        long deadline = node.nowMillis() + Math.min(lookup.waitMillis(), MAX_WAIT_MILLIS);
+        requireTable(lookup.table());
+        List<String> holders = holdersInOrder(lookup.table());
+        AlmanacException behind = null;
+        for (String holder : holders) {
+            long left = Math.max(0, deadline - node.nowMillis());
+            try {
+                return holder.equals(node.id()) ? fromOwnCopy(lookup, left) : relay(holder, lookup, left);
+            } catch (AlmanacException e) {
+                // The token may come from another copy that this node forwarded to, and which is further on.
+                if (e.code() == ErrorCode.VERSION_NOT_REACHED && !holder.equals(node.id())) {
+                    behind = e;
+                } else if (e.code() != ErrorCode.UNAVAILABLE) {
+                    throw e;
+                }
+            }
+        }
+        if (behind != null) {
+            throw behind;
+        }
+        requireTable(lookup.table());
+        throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");
+    }
+
+    private Answer relay(String holder, Lookup lookup, long waitMillis) {
+        Lookup relayed = new Lookup(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis);
+        Answer answer = node.members().call(holder, relayed, waitMillis + 1000);
+        Copy copy = copies == null ? null : copies.get(lookup.table());
+        if (copy != null) {
+            copy.relayedVersion = Math.max(copy.relayedVersion, answer.version());
+        }
+        return answer;
     }
 
     /** "No such table" is said only after a barrier. */
@@ -148,7 +167,9 @@ public final class Lookups {
         if (holds && copies != null) {
             Copy copy = copies.get(table);
             boolean loadsSoon = copies.isReady() && node.pointer(table).get().freshBytes() > 0;
-            holders.add((copy != null && copy.view != null) || loadsSoon ? 0 : holders.size(), node.id());
+            TableView view = copy == null ? null : copy.view;
+            boolean first = view == null ? loadsSoon : view.version() >= requireNonNull(copy).relayedVersion;
+            holders.add(first ? 0 : holders.size(), node.id());
         }
         return holders;
     }

@@ -21,6 +21,7 @@ import almanac.format.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,33 @@ class CopiesTest {
             assertThat(Scene.copy(restarted, "k0")).isNull();
             barriers.release();
             scene.awaitCopy(restarted);
+        });
+    }
+
+    @Test
+    void restartedNodeAnswersNoOlderThanWhatItPassedOnWhileLoading() {
+        Scene.large(scene -> {
+            Machine restarted = scene.cluster.machine("serve-1");
+            scene.replace("", file(64, "a value that fills the file"));
+            restarted.crash();
+            restarted.files.clear();
+            Predicate<Network.Message> own = message -> message.from().equals(restarted.id);
+            Network.Hold downloads =
+                    scene.network.holdRequests(starting("stream").and(own));
+            restarted.start();
+            scene.cluster.within(3000, "the copy is loading", () -> downloads.count() > 0);
+            scene.put("k0", "a=2");
+            Lookups.Lookup any = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);
+            LongSupplier version = () -> scene.outside
+                    .await(restarted.serve(engine -> engine.lookups().lookup(any)))
+                    .version();
+            scene.outside.sleep(100);
+            assertThat(version.getAsLong()).isEqualTo(2);
+
+            scene.network.holdRequests(starting("get").and(own));
+            downloads.release();
+            scene.outside.sleep(500);
+            assertThat(version.getAsLong()).isEqualTo(2);
         });
     }
 
