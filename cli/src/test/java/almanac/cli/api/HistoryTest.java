@@ -64,6 +64,18 @@ class HistoryTest extends ApiContract {
     }
 
     @Test
+    void exportIsRefusedOverAProtocolInWhichHalfOfItLooksWhole() throws IOException {
+        for (Http node : List.of(http, via("build-1"))) {
+            try (Wire wire = new Wire(node.node().getHost(), node.node().getPort())) {
+                wire.send("GET " + table + "/export HTTP/1.0\r\nAuthorization: Bearer " + node.token() + "\r\n\r\n");
+                Http.Reply reply = wire.reply();
+                assertThat(reply.status()).as(reply.headers().toString()).isEqualTo(400);
+                reply.fails(400, "invalid_request");
+            }
+        }
+    }
+
+    @Test
     void restoreBringsBackAVersionEvenOfADroppedTable() {
         http.post(table + "/restore?base=2", "{'version':1}").fails(409, "conflict");
         http.post(table + "/restore", "{'version':1,'base':2,'on_conflict':'rebase'}")

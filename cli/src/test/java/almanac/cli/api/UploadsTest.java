@@ -4,11 +4,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.server.net.PeerNetwork;
+import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -184,6 +193,52 @@ class UploadsTest extends ApiContract {
                 .ok();
         assertHas(retried, "{'base':1,'version':3}");
         assertThat(rows()).containsExactly("a,Apple,1", "c,Corn,30");
+    }
+
+    @Test
+    void halfAFileIsNeverCommittedHoweverItsStreamIsCut() throws IOException {
+        String half = "sku,name,price\nz,Whole,1\n";
+        List<Consumer<HttpClientRequest>> cuts = List.of(
+                request -> request.reset(0),
+                request -> request.reset(8),
+                request -> request.connection().close());
+        Vertx vertx = PeerNetwork.eventLoops(1);
+        try {
+            for (Http node : List.of(http, via("build-1"))) {
+                try (Wire wire = Wire.request(node, "POST " + table + "/replace", "Transfer-Encoding: chunked")) {
+                    wire.send("19\r\n" + half + "\r\nnot a size\r\n0\r\n\r\n").rest();
+                }
+                try (Wire wire = Wire.request(node, "POST " + table + "/replace", "Content-Length: 99")) {
+                    wire.send(half).endOutput().rest();
+                }
+                for (Consumer<HttpClientRequest> cut : cuts) {
+                    HttpClientAgent client = vertx.createHttpClient(new HttpClientOptions()
+                            .setProtocolVersion(HttpVersion.HTTP_2)
+                            .setHttp2ClearTextUpgrade(false));
+                    HttpClientRequest request = client.request(
+                                    HttpMethod.POST,
+                                    node.node().getPort(),
+                                    node.node().getHost(),
+                                    table + "/replace")
+                            .await();
+                    Promise<Void> invited = Promise.promise();
+                    request.putHeader("Authorization", "Bearer " + node.token())
+                            .putHeader("Expect", "100-continue")
+                            .setChunked(true)
+                            .continueHandler(invited::complete)
+                            .exceptionHandler(_ -> {})
+                            .writeHead();
+                    invited.future().await();
+                    request.write(half).await();
+                    cut.accept(request);
+                    request.response().otherwiseEmpty().await();
+                    client.close().await();
+                }
+            }
+        } finally {
+            vertx.close().await();
+        }
+        assertHas(replace("", PRICES).ok(), "{'version':1,'created':true}");
     }
 
     @Test

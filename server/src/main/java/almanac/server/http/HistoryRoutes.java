@@ -3,12 +3,15 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 
 import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.Page;
 import almanac.engine.TableName;
 import almanac.engine.history.Reads;
 import almanac.format.Commit;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits, changes, pages of rows and exports. They read the store, so a builder answers and copies are spared. */
 final class HistoryRoutes {
     private static final long MAX_POLL_MILLIS = 30_000;
+    private static final String EXPORT = "/export";
 
     private final Engine engine;
 
@@ -32,7 +36,15 @@ final class HistoryRoutes {
                 read("/history", this::commits).taking(Route.PAGING),
                 read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms"),
                 read("/rows", this::rows).taking(Route.PAGING),
-                read("/export", this::export).taking("version", "spreadsheet"));
+                read(EXPORT, this::export).taking("version", "spreadsheet"));
+    }
+
+    /** HTTP/1.0 ends a stream by closing the connection, so half an export would look like all of it. */
+    static void refuseUnframedExport(Route route, HttpServerRequest request) {
+        if (request.version() == HttpVersion.HTTP_1_0 && route.path().equals(Route.TABLE + EXPORT)) {
+            throw ErrorCode.INVALID_REQUEST.because("An export needs HTTP/1.1 or later, which shows whether it arrived"
+                    + " whole. Use that, and in any proxy on the way (nginx: proxy_http_version 1.1).");
+        }
     }
 
     private static Route read(String path, Function<Exchange, CompletableFuture<Reply>> handler) {

@@ -161,6 +161,7 @@ public final class HttpApi {
             case ADMIN -> grant.require("", Access.ADMIN);
         }
         exchange.readOptions();
+        HistoryRoutes.refuseUnframedExport(route, exchange.request);
         if (route.guard() == Route.Guard.WRITE) {
             EditRoutes.refuseMisplacedCondition(route, exchange.request);
         }
