@@ -31,11 +31,10 @@ public final class Csv {
 
     /** @param opener gives a new stream for each attempt */
     public static Csv of(Supplier<? extends InputStream> opener) {
-        return of(BodyPublishers.ofInputStream(opener));
+        return of(BodyPublishers.ofInputStream(() -> new FailsForGood(opener.get())));
     }
 
-    /** @param bytes is subscribed to once for each attempt */
-    public static Csv of(BodyPublisher bytes) {
+    private static Csv of(BodyPublisher bytes) {
         return new Csv(bytes, false);
     }
 

@@ -24,15 +24,12 @@ final class Exchange {
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** The deadline may be shorter than one attempt at an upload, which still deserves a few. */
     private static final int LENGTHY_ATTEMPTS = 3;
-    /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
-    private static final int FROZEN_FACTOR = 10;
 
     private record Attempt(HttpNode node, long sentAtNanos, CompletableFuture<HttpResponse<Response>> reply) {}
 
     private final Transport transport;
     private final Call call;
     private final long deadlineNanos;
-    private final long frozenNanos;
     private final List<HttpNode> tried = new ArrayList<>();
     private final List<Attempt> open = new ArrayList<>();
     private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
@@ -49,7 +46,6 @@ final class Exchange {
         this.call = call;
         this.deadlineNanos = System.nanoTime() + options.deadline().toNanos();
         this.patienceNanos = options.patience().toNanos();
-        this.frozenNanos = FROZEN_FACTOR * patienceNanos;
     }
 
     Response run() {
@@ -75,7 +71,7 @@ final class Exchange {
     /** Does what is due, and returns how long to wait for an attempt to end. */
     private long advance(long now) {
         if (call.isLengthy() && !open.isEmpty()) {
-            watch(open.get(0), now);
+            watch(open.get(0));
             return Math.min(patienceNanos, LONGEST_PAUSE_NANOS);
         }
         boolean owedAttempt = tried.size() < (call.isLengthy() ? LENGTHY_ATTEMPTS : 1);
@@ -102,12 +98,8 @@ final class Exchange {
         nextAttemptNanos = now + patienceNanos;
     }
 
-    private void watch(Attempt attempt, long now) {
-        if (now - attempt.sentAtNanos() < patienceNanos) {
-            return;
-        }
-        attempt.node().probe();
-        if (Math.min(now - attempt.sentAtNanos(), now - attempt.node().heardAtNanos()) > frozenNanos) {
+    private void watch(Attempt attempt) {
+        if (attempt.node().hasFrozen(attempt.sentAtNanos(), patienceNanos)) {
             open.remove(attempt);
             attempt.reply().cancel(true);
             attempt.node().suspect();
@@ -140,7 +132,7 @@ final class Exchange {
             return null;
         }
         if (response.isSuccess()) {
-            return response;
+            return call.isStreamed() ? response.watching(attempt.node(), patienceNanos) : response;
         }
         if (response.isRefusal()) {
             throw refusal(response.problem());

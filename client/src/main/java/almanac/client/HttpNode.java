@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class HttpNode {
     private static final long PROBE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+    /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
+    private static final int FROZEN_FACTOR = 10;
 
     private final HttpClient http;
     private final URI url;
@@ -37,9 +39,14 @@ final class HttpNode {
         return suspect;
     }
 
-    /** When it last answered a probe. */
-    long heardAtNanos() {
-        return heardAtNanos;
+    /** For a caller that has waited since then and asks now and again. Past its patience, the node is probed. */
+    boolean hasFrozen(long sinceNanos, long patienceNanos) {
+        long now = System.nanoTime();
+        if (now - sinceNanos < patienceNanos) {
+            return false;
+        }
+        probe();
+        return Math.min(now - sinceNanos, now - heardAtNanos) > FROZEN_FACTOR * patienceNanos;
     }
 
     /** Asks after the node's health in the background, at most once a second. */

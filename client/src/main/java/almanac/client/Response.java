@@ -45,6 +45,10 @@ record Response(int status, HttpHeaders headers, JsonNode json, InputStream stre
                 .json();
     }
 
+    Response watching(HttpNode node, long patienceNanos) {
+        return new Response(status, headers, json, new WatchedStream(stream, node, patienceNanos));
+    }
+
     boolean isSuccess() {
         return status / 100 == 2;
     }

@@ -85,6 +85,12 @@ final class FakeHttpNode implements AutoCloseable {
             frozen = true;
         } else if (answer.equals(Answer.HANG_UP)) {
             exchange.close();
+        } else if (answer.headers().containsKey("Then-Freeze")) {
+            frozen = true;
+            answer.headers().forEach(exchange.getResponseHeaders()::set);
+            exchange.sendResponseHeaders(answer.status(), 0);
+            exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
+            exchange.getResponseBody().flush();
         } else {
             reply(exchange, answer);
         }

@@ -2,6 +2,7 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.client.FakeHttpNode.Answer;
@@ -13,11 +14,14 @@ import java.io.SequenceInputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -176,6 +180,63 @@ class RetriesTest {
         assertThat(requests).isEmpty();
     }
 
+    /** The HTTP client can ask for more while a read is failing. Here that race is always lost. */
+    @Test
+    void streamThatFailedNeverEndsHoweverOftenItIsAskedForMore() {
+        for (Exception failure : List.of(new IOException("bad sector"), new IllegalStateException("bad sector"))) {
+            Csv broken = Csv.of(() -> new InputStream() {
+                private int reads;
+
+                @Override
+                public int read() {
+                    throw new UnsupportedOperationException();
+                }
+
+                @Override
+                public int read(byte[] bytes, int offset, int length) throws IOException {
+                    if (++reads != 2) {
+                        return reads == 1 ? 1 : -1;
+                    }
+                    if (failure instanceof IOException checked) {
+                        throw checked;
+                    }
+                    throw (RuntimeException) failure;
+                }
+            });
+            CompletableFuture<Boolean> endedWhole = new CompletableFuture<>();
+            CompletableFuture<Flow.Subscription> demand = new CompletableFuture<>();
+            broken.applyTo(Call.write("POST", "/"))
+                    .to(URI.create("http://127.0.0.1"), "secret")
+                    .bodyPublisher()
+                    .orElseThrow()
+                    .subscribe(new Flow.Subscriber<ByteBuffer>() {
+                        @Override
+                        public void onSubscribe(Flow.Subscription subscription) {
+                            demand.complete(subscription);
+                        }
+
+                        @Override
+                        public void onNext(ByteBuffer bytes) {}
+
+                        @Override
+                        public void onError(Throwable cause) {
+                            endedWhole.complete(false);
+                        }
+
+                        @Override
+                        public void onComplete() {
+                            endedWhole.complete(true);
+                        }
+                    });
+
+            // The first request reads ahead, and throws what it meets there.
+            assertThat(catchThrowable(() -> demand.join().request(1))).hasMessageContaining("bad sector");
+            demand.join().request(1);
+
+            assertThat(endedWhole).as("after %s", failure).isCompletedWithValue(false);
+        }
+    }
+
     @Test
     void fullDiskAndUnreachedVersionEndTheRetries() {
         Table table = answering(PATIENT, Answer.error(507, "storage_full"), Answer.error(503, "version_not_reached"));
@@ -196,6 +257,16 @@ class RetriesTest {
                 SAVED);
         assertThatThrownBy(() -> table.delete("a")).isInstanceOf(OutcomeUnknownException.class);
         assertThat(requests).hasSizeLessThan(2);
+    }
+
+    @Test
+    void exportFromANodeThatFreezesMidwayFails() throws IOException {
+        Answer half = Answer.ok("sku\na\n").with("Almanac-Version", "3").with("Then-Freeze", "yes");
+        try (Export export = answering(HASTY, half).export()) {
+            assertThatThrownBy(() -> export.csv().readAllBytes())
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("stopped answering");
+        }
     }
 
     @Test
