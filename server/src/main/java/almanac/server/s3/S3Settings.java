@@ -1,5 +1,7 @@
 package almanac.server.s3;
 
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
@@ -46,6 +48,9 @@ record S3Settings(URI endpoint, Region region, String bucket, AwsCredentials cre
                 .forcePathStyle(true)
                 .region(region)
                 .credentialsProvider(StaticCredentialsProvider.create(credentials))
+                // Named, since the environment could otherwise turn the checksums off.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_SUPPORTED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_SUPPORTED)
                 // Named, since the "auto" mode would ask the instance metadata service.
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(client -> client.retryStrategy(RetryMode.STANDARD)
