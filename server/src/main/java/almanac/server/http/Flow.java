@@ -5,6 +5,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.streams.ReadStream;
 import io.vertx.core.streams.WriteStream;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -18,7 +19,8 @@ final class Flow {
     private final ReadStream<Buffer> from;
     private final WriteStream<Buffer> to;
     private final BooleanSupplier hasMore;
-    private int unsentBytes;
+    /** Writes may come from another event loop than the one that counts them off. */
+    private final AtomicInteger unsentBytes = new AtomicInteger();
 
     Flow(Executor loop, ReadStream<Buffer> from, WriteStream<Buffer> to, BooleanSupplier hasMore) {
         this.loop = loop;
@@ -29,14 +31,12 @@ final class Flow {
 
     Future<Void> write(Buffer chunk) {
         int bytes = chunk.length();
-        unsentBytes += bytes;
-        if (unsentBytes > MAX_UNSENT_BYTES) {
+        if (unsentBytes.addAndGet(bytes) > MAX_UNSENT_BYTES) {
             from.pause();
         }
         return to.write(chunk)
                 .onSuccess(_ -> loop.execute(() -> {
-                    unsentBytes -= bytes;
-                    if (unsentBytes + bytes > MAX_UNSENT_BYTES / 2) {
+                    if (unsentBytes.getAndAdd(-bytes) > MAX_UNSENT_BYTES / 2) {
                         resumeIfDrained();
                     }
                 }));
@@ -44,7 +44,7 @@ final class Flow {
 
     /** Harmless if the source is flowing already, so a timer may call it too. */
     void resumeIfDrained() {
-        if (unsentBytes <= MAX_UNSENT_BYTES / 2 && hasMore.getAsBoolean()) {
+        if (unsentBytes.get() <= MAX_UNSENT_BYTES / 2 && hasMore.getAsBoolean()) {
             from.resume();
         }
     }

@@ -15,14 +15,14 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.streams.ReadStream;
 import io.vertx.core.streams.WriteStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
 /**
  * Streams one request to a builder and its reply back, each no faster than it is read. A stream that is cut on one side
- * is cut on the other, never ended as if whole. State is the event loop's.
+ * is cut on the other, never ended as if whole. The reply arrives on the forwarder's event loop, and all else on the exchange's.
  */
 final class Relay {
     private static final long CHECK_MILLIS = 250;
@@ -40,9 +40,9 @@ final class Relay {
     private final String builder;
     private final BooleanSupplier builderIsLive;
     private final CompletableFuture<Reply> done = new CompletableFuture<>();
-    private final List<Flow> flows = new ArrayList<>(2);
-    private boolean sentWhole;
-    private boolean receivedWhole;
+    private final List<Flow> flows = new CopyOnWriteArrayList<>();
+    private volatile boolean sentWhole;
+    private volatile boolean receivedWhole;
 
     private int silentChecks;
 

@@ -101,7 +101,8 @@ final class HttpPeers implements Peers {
             opening.onSuccess(HttpClientRequest::reset);
             dropIfSilent(link);
         });
-        opening.compose(request -> request.send(Buffer.buffer(message)))
+        // Without a handler, Vert.x logs an error for a request that is cut before it is all sent.
+        opening.compose(request -> request.exceptionHandler(_ -> {}).send(Buffer.buffer(message)))
                 .compose(response ->
                         response.body().map(body -> response.statusCode() == 200 && reply.complete(body.getBytes())))
                 .onComplete(done -> {
