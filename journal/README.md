@@ -38,6 +38,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The pointer service: Ratis beside etcd](pointer-ratis-or-etcd.md)
 - [Restarting a Raft member whose disk may be old](pointer-recovery.md)
 - [Latency of swaps and of the feed](pointer-latency.md)
+- [Failover in two seconds, and the cold start](failover.md)
 
 ## Running it
 

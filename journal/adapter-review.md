@@ -52,11 +52,8 @@ With that polling, on a local cluster on a loaded machine, with 1.5 million rows
 
 ## Known and left
 
-- A Ratis follower acknowledges a resent entry that it holds but hasn't synced. Replies on one stream keep their order, so this
-  needs a resend on a new stream during a slow sync. The leader has synced the entry, so losing it takes the leader's disk and
-  a power cut as well. Ratis's `compose` option narrows it, but makes each append wait for the sync of the last.
-- A leader whose disk stalls in the middle of a snapshot doesn't step down, since one thread does both.
-- A store node with a stalled disk still answers probes, so a stream that it has accepted can wait 60 s before it moves on.
+- Three more were closed later, and are in [bugs.md](bugs.md#found-in-failover-and-recovery): an unsynced entry that was
+  acknowledged, a leader stalled in a snapshot, and a stream from a stalled disk.
 - A cold start now reads the log once, not twice; the gain was not measured. With an empty map on a loaded machine, 3.5 s went on
   the founder's first start of Ratis, where thread dumps showed class loading, and 1.5 s more on the others'. One cold start
-  took 12 s, and that is not explained.
+  took 12 s; [failover.md](failover.md#cold-start) has the cause.

@@ -31,7 +31,10 @@ Nothing that survives says how far the lost cluster got, which names it made, or
 | A random epoch in the high bits | Versions may go down, so a client's token would never be reached. About 20 bits are free below 2^53 |
 | **The time in microseconds** | Chosen. A table would need a million commits a second to catch up with the clock. It lasts until 2246 |
 
-The clock is the weak point, so the backup's time and a note of each recovery in the folder serve as a floor. The cost is
+The clock is the weak point, so every backup and every note of a recovery in the folder serves as a floor, and the jump always
+goes 2^37 past it. At first it did so only when the clock read earlier than the floor, which missed a clock set back to just
+after a recovery. A larger jump would run further ahead of the clock, which is all that guards recoveries without a note; this
+one is 38 hours. A clock that is provably wrong is refused, since a blind jump says nothing about those either. The cost is
 16-digit versions, and about 5 more bytes for each version and claim stored in a file.
 
 Names that the lost cluster made after the backup have no pointer to move. Starting every unknown name at the floor, as a dropped

@@ -36,3 +36,19 @@ digest, and then matched any file. A cut now ends the upload as a cut (`uploadTh
 with 9 MB unread in that node's socket; 1 of 10 at once did the same. Reading had been paused and never resumed. Which signal
 was lost between the two event loops wasn't established. Replies now count their own unsent bytes, as requests did, and a
 timer resumes whatever has drained (`FlowTest`). After that, 80 of 80 were whole. No test had exported more than a few MB.
+
+## Found in failover and recovery
+
+"Seen" means that the failure was reproduced before the fix.
+
+| Bug | Seen | Fix | Test |
+|---|---|---|---|
+| **A follower acknowledged an entry that it had not synced**, when the leader sent it again on a new stream. By the source, also one whose write had failed, and one that replaced a truncated entry | The first | Replies keep their order across streams, and are checked against the flush index | `resentEntryIsAcknowledgedOnlyOnceItIsSynced`, for the first |
+| **A leader whose disk stalled in a snapshot never stepped down** | Yes | The disk's watch has its own thread | `leaderWhoseDiskStallsInASnapshotMakesWayToo` |
+| **A store node with a stalled disk held a download for 60 s** | With the first fix, which stayed if the other nodes seemed down at the start | It is left after 2 s of silence, and asked last for 10 s. If no other has the object, it gets its full time | `streamMovesOnFromANodeThatAnswersProbesButNotFromItsDisk` |
+| **`recover` could repeat versions** with a clock set back to just after a noted recovery, or before the backup | | It always jumps far past what the folder shows, and refuses a clock that is provably behind | `VersionJumpTest` |
+| **A retry of issuing a token made a second one** | | The key decides the id and, with a salt and the admin token, the secret | `retryOfIssuingGetsTheSameTokenAndCannotReviveIt` |
+| **A restarted committer took half of all tables at once**, and edits waited 2.2 s | Yes | It takes them over 10 s | `restartedCommitterTakesItsTablesBackBitByBit` |
+| **A committer that had lost only the pointer service held its tables for 3 s** | In the simulation | It says so after 1 s, and its calls move if another is fit | `editGetsRoundACommitterThatIsCutOffFromThePointerServiceAlone` |
+| **Waiting and idle nodes took most of two cores**, and a builder under `nice` got what was left | The cost, not the starving | [Fewer polls, and no `nice` on a crowded machine](failover.md#cold-start) | `nodeThatCallsNoCommitterPingsEachOnlyOnceASecond`, `NodeLaunchTest` |
+| **A relay's state was shared by two event loops.** Its list of flows threw, as an error in the log. Its count of unsent bytes could lose an update, and so stall an export | The error | Both are thread-safe | None: it is a race of a few instructions |

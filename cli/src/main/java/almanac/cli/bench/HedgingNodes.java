@@ -73,6 +73,9 @@ final class HedgingNodes {
         private final Request request;
         private final Consumer<Reply> listener;
         private final long startNanos = System.nanoTime();
+        /** No node gets a second attempt while it has one, so a backlog at most doubles the load. */
+        private final Set<HttpNode> open = new HashSet<>();
+
         private long patienceMillis = FIRST_PATIENCE_MILLIS;
         private long pauseMillis = FIRST_PAUSE_MILLIS;
         private boolean done;
@@ -84,7 +87,11 @@ final class HedgingNodes {
 
         void attempt(HttpNode node) {
             Future<?> hedge = loop.schedule(() -> silent(node), patienceMillis, TimeUnit.MILLISECONDS);
+            if (!open.add(node)) {
+                return;
+            }
             node.send(request, reply -> {
+                open.remove(node);
                 boolean isLatest = hedge.cancel(false);
                 if (done) {
                     return;
@@ -100,7 +107,7 @@ final class HedgingNodes {
 
         private void silent(HttpNode node) {
             if (!done) {
-                findings.error("edit sent again after silence");
+                findings.error("edit silent");
                 suspect(node);
                 patienceMillis *= 2;
                 attemptBeside(node);

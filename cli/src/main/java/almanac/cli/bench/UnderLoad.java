@@ -31,6 +31,7 @@ abstract class UnderLoad extends Benchmark {
         return 0;
     }
 
+    /** False where nodes are killed, whose processor time is then lost too. */
     boolean hasLatencyGuards() {
         return true;
     }
@@ -138,11 +139,11 @@ abstract class UnderLoad extends Benchmark {
                 load.protocol(),
                 timings.editsPerSecond(),
                 timings.seconds());
-        report.line("CPU s", "%s", cpu);
         long errors = report.errors("while measuring", run.model.findings);
         if (!hasLatencyGuards()) {
             return;
         }
+        report.line("CPU s", "%s", cpu);
         if (errors > 0) {
             missed.add(errors + " requests failed or were refused");
         }
