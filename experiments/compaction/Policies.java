@@ -16,16 +16,32 @@ public class Policies {
     public static void main(String[] arguments) {
         Map<String, UnaryOperator<List<Run>>> policies = new LinkedHashMap<>();
         for (int fanIn : new int[] {3, 2, 3, 4, 8}) {
-            policies.put((policies.isEmpty() ? "warm-up " : "tiered ") + fanIn, runs -> Tiers.due(runs, Long.MAX_VALUE, fanIn));
+            policies.put((policies.isEmpty() ? "warm-up " : "tiered ") + fanIn, runs -> tiered(runs, fanIn));
         }
         policies.put("leveled 10", Policies::leveled);
         policies.forEach(Policies::measure);
     }
 
+    /** The rule of {@link Tiers}, at any fan-in. */
+    static List<Run> tiered(List<Run> runs, int fanIn) {
+        int first = runs.size();
+        long newerBytes = 0;
+        for (int index = runs.size() - 1; index >= 0; index--) {
+            long bytes = runs.get(index).bytes();
+            if (newerBytes >= (bytes - bytes / 8) * (fanIn - 1)) first = index;
+            newerBytes += bytes;
+        }
+        return List.copyOf(runs.subList(first, runs.size()));
+    }
+
+    static long rows(Run run) {
+        return run.inserts().rows() + run.deletes().rows();
+    }
+
     /** Four new runs go into the first level, and a level into the next once it is a tenth of that. */
     static List<Run> leveled(List<Run> runs) {
         int first = runs.size();
-        while (first > 0 && runs.get(first - 1).rows() <= EDITS_PER_COMMIT) first--;
+        while (first > 0 && rows(runs.get(first - 1)) <= EDITS_PER_COMMIT) first--;
         if (runs.size() - first < 4) return List.of();
         while (first > 0 && 10 * Run.bytes(runs.subList(first, runs.size())) >= runs.get(first - 1).bytes()) first--;
         return List.copyOf(runs.subList(first, runs.size()));

@@ -2,8 +2,6 @@ package almanac.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -57,13 +55,6 @@ public final class Encoder {
     public Encoder raw(byte[] source, int offset, int length) {
         reserve(length);
         System.arraycopy(source, offset, buffer, size, length);
-        size += length;
-        return this;
-    }
-
-    public Encoder raw(MemorySegment source, long offset, int length) {
-        reserve(length);
-        MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, buffer, size, length);
         size += length;
         return this;
     }

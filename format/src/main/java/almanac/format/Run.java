@@ -35,10 +35,6 @@ public record Run(FileSet inserts, FileSet deletes, long newest) {
         return inserts.bytes() + deletes.bytes();
     }
 
-    public long rows() {
-        return inserts.rows() + deletes.rows();
-    }
-
     public boolean isEmpty() {
         return inserts.isEmpty() && deletes.isEmpty();
     }

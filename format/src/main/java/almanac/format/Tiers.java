@@ -9,13 +9,11 @@ public final class Tiers {
 
     private Tiers() {}
 
-    /** The longest tail of the runs that is due for merging and has at most {@code maxBytes}, or none. */
+    /**
+     * The longest tail of the runs that is due for merging and has at most {@code maxBytes}, or none. A tail is due once
+     * the runs after its first outweigh that one {@code FAN_IN - 1} times.
+     */
     public static List<Run> due(List<Run> runs, long maxBytes) {
-        return due(runs, maxBytes, FAN_IN);
-    }
-
-    /** A tail is due once the runs after its first outweigh that one {@code fanIn - 1} times. */
-    public static List<Run> due(List<Run> runs, long maxBytes, int fanIn) {
         int first = runs.size();
         long newerBytes = 0;
         for (int index = runs.size() - 1; index >= 0; index--) {
@@ -24,7 +22,7 @@ public final class Tiers {
                 break;
             }
             // An eighth of slack, so that runs of nearly one size count as a tier.
-            if (newerBytes >= (bytes - bytes / 8) * (fanIn - 1)) {
+            if (newerBytes >= (bytes - bytes / 8) * (FAN_IN - 1)) {
                 first = index;
             }
             newerBytes += bytes;
