@@ -22,6 +22,7 @@ import almanac.client.Query;
 import almanac.client.RefusedException;
 import almanac.client.Rows;
 import almanac.client.Table;
+import almanac.client.TableInfo;
 import almanac.client.TableName;
 import almanac.client.TableSummary;
 import almanac.client.Token;
@@ -38,6 +39,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -192,6 +194,55 @@ class ClientOnClusterTest {
         }
         assertThat(almanac.tables("acme", Paging.first(1)).all().map(TableSummary::name))
                 .contains("history");
+    }
+
+    @Test
+    void uploadOptionsReachTheClusterAndItsRepliesReadBack() {
+        Table table = prices("options");
+        Token editor = admin.createToken("acme", Token.Access.WRITE);
+        long edited = Almanac.connect(urls(), editor.secret())
+                .table(table.name())
+                .edit(List.of(Edit.put("007", Map.of("price", "5"))))
+                .version();
+        HistoryEntry edit = table.history(Paging.first(1)).items().getFirst();
+        assertThat(List.of(edit.tokenId(), edit.inserts(), edit.deletes())).containsExactly(editor.id(), 1L, 0L);
+        assertThat(Instant.parse(edit.time())).isAfter(Instant.EPOCH);
+        Change change = table.changes(edited - 1, Paging.FIRST).items().getFirst();
+        assertThat(change.operation()).isEqualTo("put");
+        assertThat(change.key()).hasValue("007");
+        assertThat(change.row()).hasValue(Map.of("sku", "007", "price", "5"));
+
+        UploadResult result = table.replace(
+                Csv.of("sku,price,note\n007,1,x\n007,2,\u00e9\n".getBytes(StandardCharsets.ISO_8859_1)),
+                UploadOptions.DEFAULT
+                        .overwriteEdits(true)
+                        .allowSchemaChange(true)
+                        .duplicates(UploadOptions.Duplicates.LAST)
+                        .charset("windows-1252"));
+        Upload upload = table.upload(result.upload());
+        assertThat(upload.status().base()).isEqualTo(edited);
+        UploadEdit overwritten = upload.edits(Paging.FIRST).items().getFirst();
+        assertThat(overwritten.kind()).isEqualTo("overwritten");
+        assertThat(overwritten.before().orElseThrow()).containsEntry("price", "5");
+        assertThat(overwritten.after()).hasValue(Map.of("sku", "007", "price", "2", "note", "\u00e9"));
+        HistoryEntry replace = table.history(Paging.first(1)).items().getFirst();
+        assertThat(replace.upload()).hasValue(result.upload());
+        assertThat(replace.rows()).isEqualTo(1);
+        TableInfo info = table.info();
+        assertThat(info.keyColumn()).isEqualTo("sku");
+        assertThat(info.columns()).containsExactly("sku", "price", "note");
+        assertThat(info.rows()).isEqualTo(1);
+
+        Csv empty = Csv.of("sku,price,note\n");
+        long emptied =
+                table.replace(empty, UploadOptions.DEFAULT.allowEmpty(true)).version();
+        assertThat(almanac.tables("acme", Paging.FIRST)
+                        .all()
+                        .filter(listed -> listed.name().equals("options")))
+                .map(TableSummary::version)
+                .containsExactly(emptied);
+        assertThat(refusal(() -> almanac.table("acme/absent").replace(empty, UploadOptions.DEFAULT.create(false))))
+                .isEqualTo("table_not_found");
     }
 
     @Test
