@@ -1,6 +1,6 @@
 # An own table format, beside stock Iceberg
 
-**Problem.** The brief asks for a format in the style of Iceberg. Could it be Iceberg itself?
+**Problem.** Almanac needs a format in the style of Iceberg. Could it be Iceberg itself?
 
 **Measured** (before any of this code; Iceberg 1.12.0, format 2, JDBC catalog on PostgreSQL, local files without fsync,
 16 cores, median of 3 runs):
@@ -12,7 +12,7 @@
 | Direct executor, 16 writers, 100 retries | 78 | 1.9 s | 3.1 attempts a commit |
 
 A commit wrote 6 files, of 76 KB in all at first and 526 KB later. Reading one key took 20 to 39 ms. Writing Parquet needed
-Hadoop on the class path. The brief needs 4,000 edits/s over thousands of tables, and lookups in 5 ms.
+Hadoop on the class path. Almanac must take 4,000 edits/s over thousands of tables, and answer lookups in 5 ms.
 
 A bare spike that turned CSV into hash-ordered files with a bucket index did 100M rows in 5.3 s on 16 cores, at 28 bytes a
 row, and looked keys up in 200 ns in batches. RocksDB's sort and ingest took 11 s, with no validation, and 5 µs a lookup.

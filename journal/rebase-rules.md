@@ -1,7 +1,7 @@
 # How an upload and edits meet
 
-**Problem.** A 10-minute replace races 180,000 edits. And a nightly file doesn't know of yesterday's fix by hand. The brief
-says that no later upload drops a saved change "unless the upload explicitly declared an older base and was refused".
+**Problem.** A 10-minute replace races 180,000 edits. And a nightly file doesn't know of yesterday's fix by hand. The requirement
+is that no later upload drops a saved change "unless the upload explicitly declared an older base and was refused".
 
 ## The rule (reasoned; none of these options was measured against users)
 

@@ -3,7 +3,7 @@
 **Problem.** A table can have 300M rows, and a lookup of many keys must come from one version.
 
 **Measured** (a spike, 100M rows of 27 bytes): 28 bytes a row in mapped hash files; 200 ns a key in batches and 700 ns
-singly, on one core. Valkey took 70 bytes a row and PostgreSQL 92. So the largest table is 9 GB, and the brief's whole
+singly, on one core. Valkey took 70 bytes a row and PostgreSQL 92. So the largest table is 9 GB, and the whole load of
 600,000 keys/s is a fraction of one core.
 
 **Reasoned, not built.**
