@@ -8,7 +8,7 @@ public record UploadResult(JsonNode json) implements Reply {
         return json.required("upload").asString();
     }
 
-    /** The version that it committed; 0 if the reply names none, as after a dry run. */
+    /** The version that it committed or, after a dry run, was compared with. */
     public long version() {
         return count("version");
     }

@@ -17,4 +17,12 @@ public final class Limits {
     public static final int UPLOAD_PARTS = 10_000;
 
     private Limits() {}
+
+    /** Throws if an upload, or as much of it as has been seen, is too large. */
+    public static void checkUpload(long rows, long bytes) {
+        if (rows > UPLOAD_ROWS || bytes > UPLOAD_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("An upload has at most " + UPLOAD_ROWS + " rows and "
+                    + (UPLOAD_BYTES >> 30) + " GiB. Split the table.");
+        }
+    }
 }

@@ -29,6 +29,11 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
         return new FileRef(new Address.Inline(file), file.length, trailer(bytes), 0, 0);
     }
 
+    /** Only for a file that isn't stored yet. */
+    public byte[] inlineBytes() {
+        return ((Address.Inline) address).bytes();
+    }
+
     public FileRef at(Address moved) {
         return new FileRef(moved, length, checksum, rows, salt);
     }

@@ -43,9 +43,12 @@ public record Schema(List<String> columns, int keyIndex) {
 
     /** Whether the key and the columns are the same, apart from order and letter case. */
     public boolean hasShapeOf(Schema other) {
-        return fold(key()).equals(fold(other.key()))
-                && columns.size() == other.columns.size()
-                && missingFrom(other.columns).isEmpty();
+        return fold(key()).equals(fold(other.key())) && hasColumns(other.columns);
+    }
+
+    /** Whether these are its columns, apart from order and letter case. */
+    public boolean hasColumns(List<String> names) {
+        return columns.size() == names.size() && missingFrom(names).isEmpty();
     }
 
     /** The columns of this schema that aren't among the names. */

@@ -32,6 +32,11 @@ public record Table(Snapshot snapshot, Base base) {
         return new KeyHash(snapshot.seed());
     }
 
+    /** The size of its data files and edits, which is what a copy holds. */
+    public long bytes() {
+        return base.files().bytes() + Run.bytes(snapshot.edits());
+    }
+
     public List<Layer> layers() {
         return layers(snapshot.edits(), base.files());
     }

@@ -3,9 +3,9 @@ package almanac.cli.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import almanac.cli.cluster.Trust;
 import almanac.client.Almanac;
 import almanac.client.AlmanacClientException;
-import almanac.client.Authorities;
 import almanac.client.ClientOptions;
 import almanac.client.LookupOptions;
 import almanac.client.Lookups;
@@ -16,7 +16,6 @@ import almanac.engine.AlmanacException;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
-import almanac.server.config.TlsFiles;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.Arrays;
@@ -43,9 +42,7 @@ final class LibraryLink implements Link {
 
     static Lookups open(ClusterConfig cluster) {
         try {
-            ClientOptions options = cluster.usesTls()
-                    ? ClientOptions.DEFAULT.withTls(Authorities.in(TlsFiles.authoritiesOf(cluster)))
-                    : ClientOptions.DEFAULT;
+            ClientOptions options = Trust.in(cluster, ClientOptions.DEFAULT);
             return Almanac.connect(
                             cluster.with(Role.SERVE).stream()
                                     .map(NodeConfig::url)

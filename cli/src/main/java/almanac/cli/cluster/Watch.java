@@ -1,12 +1,10 @@
 package almanac.cli.cluster;
 
 import almanac.client.Almanac;
-import almanac.client.Authorities;
 import almanac.client.ClientOptions;
 import almanac.client.UnavailableException;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
-import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -50,7 +48,7 @@ final class Watch {
 
     Watch(ClusterConfig cluster, Duration patience, Consumer<String> log) throws IOException {
         this.adminToken = cluster.adminToken();
-        this.options = cluster.usesTls() ? BRIEF.withTls(Authorities.in(TlsFiles.authoritiesOf(cluster))) : BRIEF;
+        this.options = Trust.in(cluster, BRIEF);
         this.patience = patience;
         this.log = log;
     }

@@ -1,12 +1,12 @@
 package almanac.cli.terminal;
 
 import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Trust;
 import almanac.client.Almanac;
 import almanac.client.Authorities;
 import almanac.client.ClientOptions;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
-import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -51,8 +51,8 @@ public final class Connection {
         ClientOptions options = ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(timeoutSeconds));
         if (authorities != null) {
             options = options.withTls(Authorities.in(authorities));
-        } else if (local.isPresent() && local.get().usesTls()) {
-            options = options.withTls(Authorities.in(TlsFiles.authoritiesOf(local.get())));
+        } else if (local.isPresent()) {
+            options = Trust.in(local.get(), options);
         }
         return Almanac.connect(nodes, token(local), options);
     }

@@ -27,11 +27,7 @@ public final class Tenants {
     }
 
     /** A revoked token keeps its record, so that neither a retry nor a swap that lands late can bring it back. */
-    record Token(
-            Grant grant,
-            byte[] hash,
-            boolean revoked,
-            @Nullable String salt) {
+    record Token(Grant grant, byte[] hash, boolean revoked, String salt) {
         static final Family<Token> FAMILY = Family.of("token/", Token.class);
     }
 
@@ -126,7 +122,7 @@ public final class Tenants {
             }
         });
         Token stored = node.catalog().read(Token.FAMILY, id).get();
-        String token = derive(id, idempotencyKey, String.valueOf(stored.salt()));
+        String token = derive(id, idempotencyKey, stored.salt());
         if (!stored.grant().equals(grant) || !MessageDigest.isEqual(Sha256.of(token), stored.hash())) {
             throw Request.keyReused();
         }

@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a table's next snapshot, with the outcomes and the other records that go into the same swap. */
 final class Draft {
-    /** Copies fetch up to this much along with a snapshot. */
-    private static final int MAX_FRESH_BYTES = 1 << 20;
-
     record Placed(Table table, Pointer pointer, PointerStore.Swap swap) {}
 
     private final Node node;
@@ -189,11 +186,10 @@ final class Draft {
         }
         snapshot = snapshot.move(baseFile, place, place).moveChange(place);
         int freshBytes = pack.size() - freshStart;
-        FileRef stored = pack.add(snapshot.encode());
-        Pointer pointer =
-                new Pointer(snapshot.version(), table.exists(), stored, freshBytes <= MAX_FRESH_BYTES ? freshBytes : 0);
+        Table placed = new Table(snapshot, base);
+        Pointer pointer = Pointer.to(placed, pack.add(snapshot.encode()), freshBytes);
         return new Placed(
-                new Table(snapshot, base),
+                placed,
                 pointer,
                 transaction
                         .replace(before.pointer(), pointer)

@@ -69,7 +69,7 @@ final class Packs {
 
         FileRef add(FileRef inline) {
             Address address = new Address.Packed(segment.claim.id(), position, bytes.size());
-            bytes.raw(((Address.Inline) inline.address()).bytes(), 0, inline.length());
+            bytes.raw(inline.inlineBytes(), 0, inline.length());
             return inline.at(address);
         }
 

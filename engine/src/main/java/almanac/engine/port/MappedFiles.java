@@ -10,13 +10,10 @@ public interface MappedFiles {
     /**
      * Maps the local copy of a file that is an object of its own, first downloading it unless one that passes its
      * checksum is there. It takes as long as the download does. A file isn't opened again before its release.
+     *
+     * @param source a serving node that a download tries first, to spare the store
      */
-    CompletableFuture<KeyedFile> open(FileRef file);
-
-    /** The same, but a download first tries the serving node {@code source}, if there is one, to spare the store. */
-    default CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source) {
-        return open(file);
-    }
+    CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source);
 
     /** Soon after, reading it throws {@link IllegalStateException}, and it is deleted unless it has been opened again. */
     void release(FileRef file);

@@ -7,8 +7,6 @@ import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Tasks;
-import almanac.format.Run;
-import almanac.format.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,13 +118,10 @@ public final class Quotas {
         Tasks.forEach(node.scheduler(), tables.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = tables.get(index);
             bytes.put(pointer.name(), 0L);
-            Tasks.attempt("measure", () -> {
-                Table table = node.snapshots().at(pointer.get());
-                bytes.put(
-                        pointer.name(),
-                        table.base().files().bytes()
-                                + Run.bytes(table.snapshot().edits()));
-            });
+            Tasks.attempt(
+                    "measure",
+                    () -> bytes.put(
+                            pointer.name(), node.snapshots().at(pointer.get()).bytes()));
         });
         return new Usage(
                 bytes, bytes.values().stream().mapToLong(Long::longValue).sum());

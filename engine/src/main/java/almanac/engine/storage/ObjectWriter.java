@@ -22,7 +22,7 @@ public final class ObjectWriter {
 
     public FileRef save(Address.Kind kind, FileRef inline) {
         Address.Stored address = new Address.Stored(kind, owner, sequence++);
-        byte[] bytes = ((Address.Inline) inline.address()).bytes();
+        byte[] bytes = inline.inlineBytes();
         try {
             node.await(node.store().put(ObjectNames.of(address), bytes, ObjectStore.Lane.BULK));
         } catch (AlmanacException e) {

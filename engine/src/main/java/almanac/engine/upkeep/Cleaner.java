@@ -43,7 +43,7 @@ import java.util.function.ToLongFunction;
  */
 public final class Cleaner {
     private static final int OWNERS_PER_SWEEP = 10_000;
-    /** Each is a commit, so this many add about a quarter to the brief's 4,000 edits a second. */
+    /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
     private final Node node;

@@ -115,11 +115,8 @@ public final class Compactor {
 
     /** No upload that is open, or may yet be opened, has a base before this version. */
     private long forgettableVersion(TableName name, Table table) {
-        long openBases = node.catalog().stream(Upload.FAMILY, "", "")
-                .filter(upload -> upload.get().table().equals(name))
-                .mapToLong(upload -> upload.get().base())
-                .min()
-                .orElse(Long.MAX_VALUE);
+        long openBases =
+                Upload.of(node.catalog(), name).mapToLong(Upload::base).min().orElse(Long.MAX_VALUE);
         long oldest = history.oldestVersion(table);
         return oldest <= 1 ? 0 : Math.min(openBases, oldest);
     }

@@ -14,6 +14,7 @@ import almanac.format.Base;
 import almanac.format.FileRef;
 import almanac.format.Run;
 import almanac.format.Snapshot;
+import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -119,7 +120,8 @@ final class Marks {
 
     private Reach reach(FileRef stored) {
         Snapshot snapshot = Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.BULK)));
-        Base base = node.snapshots().withBase(snapshot).base();
+        Table table = node.snapshots().withBase(snapshot);
+        Base base = table.base();
         List<FileRef> files = snapshot.files();
         files.add(stored);
         files.addAll(base.files().files());
@@ -141,7 +143,7 @@ final class Marks {
                 owners.stream().mapToLong(Long::longValue).toArray(),
                 List.copyOf(bases),
                 oldestClaim,
-                base.files().bytes() + Run.bytes(snapshot.edits()),
+                table.bytes(),
                 snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0));
     }
 }

@@ -1,7 +1,6 @@
 package almanac.engine.upkeep;
 
 import almanac.engine.AlmanacException;
-import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
@@ -107,7 +106,7 @@ final class Strays {
     private void deletePartsOfEndedUploads() {
         Transaction transaction = new Transaction();
         node.catalog().stream(Part.FAMILY, "", "")
-                .filter(part -> node.catalog().get(Upload.FAMILY, Ids.text(Part.uploadOf(part))) == null)
+                .filter(part -> !Upload.isRecorded(node.catalog(), Part.uploadOf(part)))
                 .limit(10_000)
                 .forEach(part -> transaction.delete(part.unchanged()));
         if (!transaction.isEmpty()) {

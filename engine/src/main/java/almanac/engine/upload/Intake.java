@@ -1,7 +1,6 @@
 package almanac.engine.upload;
 
 import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.port.Body;
 import almanac.engine.port.RowSorter;
@@ -24,12 +23,6 @@ final class Intake implements AutoCloseable {
     Intake(Node node, RowSorter sorter, Body body, RowSorter.Dialect dialect, int part) {
         this.node = node;
         this.opener = () -> sorter.open(body, dialect, part);
-    }
-
-    static void checkRoom(Node node) {
-        if (!node.store().hasRoomForUploads()) {
-            throw ErrorCode.STORAGE_FULL.because("The disks are too full for uploads. Edits and lookups go on.");
-        }
     }
 
     List<String> header() {

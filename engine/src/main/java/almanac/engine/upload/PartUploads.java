@@ -1,11 +1,8 @@
 package almanac.engine.upload;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
@@ -52,10 +49,7 @@ public final class PartUploads {
     public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
         Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
         log.checkRoom(table);
-        if (node.catalog().stream(Upload.FAMILY, "", "")
-                        .filter(open -> open.get().table().equals(table))
-                        .count()
-                >= MAX_OPEN_PER_TABLE) {
+        if (Upload.of(node.catalog(), table).count() >= MAX_OPEN_PER_TABLE) {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
                     "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
         }
@@ -123,7 +117,7 @@ public final class PartUploads {
 
     /** Waits for the end of an upload whose commit was accepted. */
     public UploadResult awaitResult(TableName table, long id) {
-        while (!node.catalog().awaitUntil(() -> !node.catalog().has(Upload.FAMILY.key(Ids.text(id))), 5000)) {
+        while (!node.catalog().awaitUntil(() -> !Upload.isRecorded(node.catalog(), id), 5000)) {
             node.catalog().sync();
         }
         return log.end(table, id).orThrow();
@@ -132,10 +126,7 @@ public final class PartUploads {
     /** The final order of a new table's columns is that of part 1. A part that guessed otherwise is read again. */
     private Schema likelySchema(Upload upload, Table current, List<String> header) {
         Spills.Spilled first = spills.peek(upload.id(), 1);
-        boolean alike = first != null
-                && first.header().size() == header.size()
-                && first.schema().missingFrom(header).isEmpty();
-        return upload.schemaFor(current, alike ? requireNonNull(first).header() : header);
+        return upload.schemaFor(current, first != null && first.schema().hasColumns(header) ? first.header() : header);
     }
 
     private void record(TableName table, long id, int number, Part part) {

@@ -54,7 +54,7 @@ final class Resumer {
         if (!node.catalog().isFollowing()) {
             return;
         }
-        spills.dropUnless(id -> node.catalog().get(Upload.FAMILY, Ids.text(id)) != null);
+        spills.dropUnless(id -> Upload.isRecorded(node.catalog(), id));
         for (Versioned<Upload> record : node.catalog().list(Upload.FAMILY, "")) {
             long id = record.get().id();
             String tenant = record.get().table().tenant();
@@ -178,8 +178,7 @@ final class Resumer {
     }
 
     private static Schema requireSame(Schema schema, List<String> header, int part) {
-        if (header.size() != schema.columns().size()
-                || !schema.missingFrom(header).isEmpty()) {
+        if (!schema.hasColumns(header)) {
             throw ErrorCode.SCHEMA_MISMATCH
                     .because("Part " + part + " has the columns " + Problem.quote(header) + ", but part 1 has "
                             + Problem.quote(schema.columns()) + ". Give every part the same header.")

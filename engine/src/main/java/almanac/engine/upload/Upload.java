@@ -2,9 +2,12 @@ package almanac.engine.upload;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
 import almanac.engine.history.History;
@@ -13,6 +16,7 @@ import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +65,16 @@ public record Upload(
             int epoch,
             int parts,
             @Nullable Replacement built) {}
+
+    /** Whether the mirror has the upload's record. */
+    public static boolean isRecorded(Catalog catalog, long id) {
+        return catalog.has(FAMILY.key(Ids.text(id)));
+    }
+
+    /** A table's uploads that haven't ended, as the mirror has them. */
+    public static Stream<Upload> of(Catalog catalog, TableName table) {
+        return catalog.stream(FAMILY, "", "").map(Versioned::get).filter(upload -> upload.table.equals(table));
+    }
 
     /** Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. */
     public static boolean bindsKey(Outcome.Ended end) {

@@ -129,7 +129,9 @@ public final class UploadLog {
 
     /** Refuses a file before it is read, if the disks or the tenant's quotas have no room at all. */
     void checkRoom(TableName table) {
-        Intake.checkRoom(node);
+        if (!node.store().hasRoomForUploads()) {
+            throw ErrorCode.STORAGE_FULL.because("The disks are too full for uploads. Edits and lookups go on.");
+        }
         quotas.admitTable(table);
         quotas.roomFor(table);
     }

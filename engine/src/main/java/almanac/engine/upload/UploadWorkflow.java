@@ -167,11 +167,8 @@ final class UploadWorkflow {
 
     private void checkSize(List<RowSorter.Spill> spills) {
         long rows = spills.stream().mapToLong(RowSorter.Spill::rows).sum();
-        if (rows > Limits.UPLOAD_ROWS
-                || spills.stream().mapToLong(RowSorter.Spill::bytes).sum() > Limits.UPLOAD_BYTES) {
-            throw ErrorCode.TOO_LARGE.because("An upload has at most " + Limits.UPLOAD_ROWS + " rows and "
-                    + (Limits.UPLOAD_BYTES >> 30) + " GiB.");
-        }
+        Limits.checkUpload(
+                rows, spills.stream().mapToLong(RowSorter.Spill::bytes).sum());
         if (rows == 0 && !upload.options().allowEmpty()) {
             throw ErrorCode.EMPTY_UPLOAD.because("The file has no rows. To empty the table, add allow_empty=true.");
         }

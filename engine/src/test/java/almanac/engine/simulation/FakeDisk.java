@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A serving node's local files, as one process sees them. The map of files outlasts the process. */
 final class FakeDisk implements MappedFiles {
@@ -48,7 +49,7 @@ final class FakeDisk implements MappedFiles {
     }
 
     @Override
-    public CompletableFuture<KeyedFile> open(FileRef file) {
+    public CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source) {
         String name = nameOf(file);
         if (open.containsKey(name) || !opening.add(name)) {
             throw new AssertionError(name + " is opened again before its release");

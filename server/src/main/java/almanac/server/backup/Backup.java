@@ -26,10 +26,10 @@ import almanac.server.node.OperatorMap;
 import almanac.server.node.Patiently;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -164,7 +164,7 @@ public final class Backup {
             String name = ObjectNames.of((Address.Stored) file.address());
             Path draft = folder.draft();
             try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-                Patiently.await(() -> store.stream(name, file.length(), (at, piece) -> write(channel, at, piece)));
+                Patiently.await(() -> store.stream(name, file.length(), Disk.into(channel)));
             }
             if (!BackupFolder.isIntact(draft, file)) {
                 throw new BackupException("the copy of " + name + " fails its checksum. Check the backup's disk");
@@ -172,16 +172,6 @@ public final class Backup {
             folder.publish(draft, folder.objectOf(file));
             tally.addBytes(file.length());
             return true;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static void write(FileChannel channel, long position, ByteBuffer piece) {
-        try {
-            for (long at = position; piece.hasRemaining(); ) {
-                at += channel.write(piece, at);
-            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -8,6 +8,7 @@ import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
+import almanac.server.store.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -85,15 +86,15 @@ record BackupFolder(Path path) {
     }
 
     void publish(Path draft, Path name) throws IOException {
-        sync(draft);
+        Disk.sync(draft);
         Files.move(draft, name, StandardCopyOption.ATOMIC_MOVE);
     }
 
     /** Publishes a backup's own file, once the names of its objects are safe. */
     void complete(Path draft, Path name) throws IOException {
-        sync(objects());
+        Disk.sync(objects());
         publish(draft, name);
-        sync(path);
+        Disk.sync(path);
     }
 
     /** Reads the whole file. */
@@ -122,7 +123,7 @@ record BackupFolder(Path path) {
         for (Path backup : others.stream().skip(count - 1).toList()) {
             Files.delete(backup);
         }
-        sync(path);
+        Disk.sync(path);
         for (Path object : list(objects(), "", "")) {
             if (!needed.contains(object)) {
                 Files.delete(object);
@@ -144,7 +145,7 @@ record BackupFolder(Path path) {
     void noteRecovery(long version) throws IOException {
         if (Files.isWritable(path)) {
             Files.createFile(path.resolve(RECOVERED + version));
-            sync(path);
+            Disk.sync(path);
         }
     }
 
@@ -158,12 +159,6 @@ record BackupFolder(Path path) {
                             && file.getFileName().toString().endsWith(end))
                     .sorted()
                     .toList();
-        }
-    }
-
-    private static void sync(Path fileOrFolder) throws IOException {
-        try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
-            channel.force(true);
         }
     }
 }

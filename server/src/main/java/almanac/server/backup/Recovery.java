@@ -15,6 +15,7 @@ import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
 import almanac.format.Snapshot;
+import almanac.format.Table;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
@@ -42,7 +43,6 @@ import java.util.TreeMap;
  */
 public final class Recovery {
     private static final int OBJECTS_AT_ONCE = 4;
-    private static final int MAX_FRESH_BYTES = 1 << 20;
 
     /** There while the cluster's store holds nothing but part of a recovery, which may be run again. */
     private static final String UNFINISHED = "recovery.unfinished";
@@ -185,15 +185,11 @@ public final class Recovery {
         }
         Snapshot placed = saved.move(saved.base(), segments::place, same -> same);
         int freshStart = segments.position();
-        FileRef baseFile =
-                segments.place(base.withFiles(base.files().map(segments::place)).encode());
+        base = base.withFiles(base.files().map(segments::place));
+        FileRef baseFile = segments.place(base.encode());
         placed = placed.move(baseFile, same -> same, segments::place);
         int freshBytes = segments.position() - freshStart;
-        return new Pointer(
-                placed.version(),
-                base.schema() != null,
-                segments.place(placed.encode()),
-                freshBytes <= MAX_FRESH_BYTES ? freshBytes : 0);
+        return Pointer.to(new Table(placed, base), segments.place(placed.encode()), freshBytes);
     }
 
     /** Deals the copies out to the new cluster's serving nodes in turn. The balancer levels them later. */

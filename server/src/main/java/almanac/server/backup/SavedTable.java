@@ -34,16 +34,12 @@ record SavedTable(String name, Snapshot snapshot) {
         return new SavedTable(in.text(), Snapshot.decode(in.bytes()));
     }
 
-    static byte[] bytesOf(FileRef inline) {
-        return ((Address.Inline) inline.address()).bytes();
-    }
-
     byte[] encode() {
-        return new Encoder().text(name).bytes(bytesOf(snapshot.encode())).toBytes();
+        return new Encoder().text(name).bytes(snapshot.encode().inlineBytes()).toBytes();
     }
 
     Base base() {
-        return Base.decode(bytesOf(snapshot.base()));
+        return Base.decode(snapshot.base().inlineBytes());
     }
 
     /** The files that are objects of their own. */

@@ -10,13 +10,12 @@ import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
+import almanac.server.store.Disk;
 import almanac.server.store.Neighbours;
 import almanac.server.store.ObjectRules;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -86,11 +85,6 @@ public final class CopyFolder implements MappedFiles {
         this.store = store;
         this.neighbours = neighbours;
         this.downloads = new FairQueue("copy-download-", threads);
-    }
-
-    @Override
-    public CompletableFuture<KeyedFile> open(FileRef file) {
-        return open(file, null);
     }
 
     @Override
@@ -178,17 +172,7 @@ public final class CopyFolder implements MappedFiles {
             throw new IOException("the disk is full; drop tables or add space");
         }
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            transfer.into((position, piece) -> write(channel, position, piece));
-        }
-    }
-
-    private static void write(FileChannel channel, long position, ByteBuffer piece) {
-        try {
-            for (long at = position; piece.hasRemaining(); ) {
-                at += channel.write(piece, at);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            transfer.into(Disk.into(channel));
         }
     }
 

@@ -57,7 +57,7 @@ public final class TextInput implements AutoCloseable {
         bytes += next.length();
         if (bytes > limitBytes) {
             throw ErrorCode.TOO_LARGE.because(
-                    "The file is over the limit of " + (limitBytes >> 30) + " GB, unzipped. Split the table.");
+                    "The file is over the limit of " + (limitBytes >> 30) + " GiB, unzipped. Split the table.");
         }
         digest.putBytes(next.array(), next.from(), next.length());
         return skipping ? Slice.EMPTY : transcoder.convert(next, ended);

@@ -93,8 +93,7 @@ public final class HttpApi {
                         .setInitialWindowSize(8 << 20)
                         .setMaxHeaderListSize(MAX_LINE_BYTES + MAX_HEADER_BYTES));
         if (options.isSsl()) {
-            // A client that offers both gets HTTP/1.1, as it would without TLS. Nodes offer only HTTP/2 for their
-            // calls.
+            // A client that offers both gets HTTP/1.1, as it would without TLS. Nodes offer only HTTP/2.
             options.setUseAlpn(true).getSslOptions().setApplicationLayerProtocols(List.of("http/1.1", "h2"));
         }
         Supplier<Deployable> server = () -> context -> {

@@ -40,9 +40,7 @@ final class StreamedBody implements Body {
     StreamedBody(Exchange exchange) {
         this.exchange = exchange;
         bytesToCome = exchange.contentLength();
-        if (bytesToCome > Limits.UPLOAD_BYTES) {
-            throw ErrorCode.TOO_LARGE.because("An upload has at most " + (Limits.UPLOAD_BYTES >> 30) + " GiB.");
-        }
+        Limits.checkUpload(/* rows= */ 0, bytesToCome);
         timer = exchange.context.owner().setPeriodic(GATHER_MILLIS, _ -> tick());
         exchange.onReply(() -> fail(cut()));
         exchange.request

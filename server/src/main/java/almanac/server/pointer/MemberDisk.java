@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.format.CorruptFileException;
+import almanac.server.store.Disk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -134,9 +135,7 @@ final class MemberDisk {
     static void syncFolders(Path deepest, int levels) throws IOException {
         Path next = deepest.toAbsolutePath();
         for (int level = 0; level < levels && next != null; level++, next = next.getParent()) {
-            try (FileChannel channel = FileChannel.open(next)) {
-                channel.force(true);
-            }
+            Disk.sync(next);
         }
     }
 

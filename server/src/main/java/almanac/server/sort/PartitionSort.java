@@ -2,7 +2,6 @@ package almanac.server.sort;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
 import almanac.engine.port.RowSorter;
 import almanac.format.FileLayout;
 import almanac.format.KeyedFileWriter;
@@ -25,7 +24,6 @@ final class PartitionSort implements RowSorter.Sort {
     private final FileTurns turns;
     private final long recordBytes;
     private final long fileBytes;
-    private final boolean overLimit;
     private final int partitionBits;
 
     PartitionSort(List<SpilledRows> spills, RowSorter.Duplicates duplicates, Lanes lanes, FileTurns turns) {
@@ -34,17 +32,10 @@ final class PartitionSort implements RowSorter.Sort {
         this.lanes = lanes;
         this.turns = turns;
         long rows = spills.stream().mapToLong(SpilledRows::rows).sum();
-        overLimit = rows > Limits.UPLOAD_ROWS
-                || spills.stream().mapToLong(SpilledRows::bytes).sum() > Limits.UPLOAD_BYTES;
         recordBytes = spills.stream().mapToLong(SpilledRows::recordBytes).sum();
         long baseBytes = FileLayout.length(false, rows, recordBytes);
         partitionBits = bitsToDivide(baseBytes, FILE_BYTES);
         fileBytes = baseBytes >> partitionBits;
-    }
-
-    static AlmanacException tooLarge() {
-        return ErrorCode.TOO_LARGE.because("The upload is over the limit of " + (Limits.UPLOAD_BYTES >> 30) + " GB or "
-                + Limits.UPLOAD_ROWS + " rows. Split the table.");
     }
 
     @Override
@@ -60,9 +51,6 @@ final class PartitionSort implements RowSorter.Sort {
     @Override
     public CompletableFuture<byte[]> file(int partition) {
         Objects.checkIndex(partition, 1 << partitionBits);
-        if (overLimit) {
-            return CompletableFuture.failedFuture(tooLarge());
-        }
         return recordBytes <= Budget.SMALL_UPLOAD_BYTES
                 ? CompletableFuture.supplyAsync(() -> make(partition), lanes.quick)
                 : turns.submit(workingBytes(), () -> make(partition));

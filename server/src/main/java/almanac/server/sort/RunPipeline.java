@@ -82,9 +82,7 @@ final class RunPipeline {
 
     private Totals shelve(Totals before, RunBuilder.Parsed parsed) {
         long size = parsed.run().index()[Run.SLOTS];
-        if (before.rows() + Run.rows(size) > Limits.UPLOAD_ROWS) {
-            throw PartitionSort.tooLarge();
-        }
+        Limits.checkUpload(before.rows() + Run.rows(size), /* bytes= */ 0);
         if (size > 0) {
             parsed.run().startAt(before.nextLine());
             shelf.add(parsed.run());

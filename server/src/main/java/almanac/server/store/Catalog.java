@@ -42,6 +42,11 @@ final class Catalog {
         return entry == null ? null : entry.stored;
     }
 
+    /** False once the object has been moved, replaced or deleted. */
+    boolean isCurrent(Stored stored) {
+        return stored.equals(find(stored.seal().name()));
+    }
+
     /** Adds the object if the condition holds for what has its name now. Returns what is left over, to be freed. */
     synchronized @Nullable Stored add(Stored stored, Predicate<@Nullable Stored> condition) {
         String name = stored.seal().name();

@@ -1,7 +1,9 @@
 package almanac.server.store;
 
+import almanac.engine.port.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,8 +12,19 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Whole reads and writes, and durable folders. */
-final class Disk {
+public final class Disk {
     private Disk() {}
+
+    /** Writes an object's pieces at their places in a file. */
+    public static ObjectStore.Sink into(FileChannel channel) {
+        return (position, piece) -> {
+            try {
+                write(channel, position, piece);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+    }
 
     /** The bytes of a file from a position on. */
     static Seal.Source from(FileChannel channel, long start) {
@@ -39,8 +52,8 @@ final class Disk {
         }
     }
 
-    static void syncFolder(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder)) {
+    public static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
             channel.force(true);
         }
     }
@@ -50,14 +63,14 @@ final class Disk {
         if (parent != null && !Files.isDirectory(folder)) {
             createFolder(parent);
             Files.createDirectories(folder);
-            syncFolder(parent);
+            sync(parent);
         }
         return folder;
     }
 
     /** What a folder holds, in order. It is synced first: a killed process may have left entries that weren't. */
     static List<Path> durableFiles(Path folder) throws IOException {
-        syncFolder(createFolder(folder));
+        sync(createFolder(folder));
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
         }

@@ -67,7 +67,7 @@ final class LargeObjectFiles {
             });
             sync(channel, lane);
             Path path = Files.move(draft, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
-            Disk.syncFolder(folder);
+            Disk.sync(folder);
             return new Stored.InFile(seal, path);
         } finally {
             Files.deleteIfExists(draft);

@@ -75,7 +75,7 @@ final class LocalReads {
 
     /** The objects that failed a read, and have been neither replaced nor deleted since. */
     List<Stored> corrupt() {
-        corrupt.values().removeIf(stored -> !isCurrent(stored));
+        corrupt.values().removeIf(stored -> !catalog.isCurrent(stored));
         return List.copyOf(corrupt.values());
     }
 
@@ -93,7 +93,7 @@ final class LocalReads {
                 return read(stored, reading);
             } catch (IOException | CorruptFileException e) {
                 // Otherwise it was moved or deleted under the read.
-                if (isCurrent(stored)) {
+                if (catalog.isCurrent(stored)) {
                     report(stored, e);
                     return new Wire.Answer(Wire.Found.CORRUPT, NOTHING);
                 }
@@ -115,10 +115,6 @@ final class LocalReads {
                 }
             }
         };
-    }
-
-    private boolean isCurrent(Stored stored) {
-        return stored.equals(catalog.find(stored.seal().name()));
     }
 
     private void report(Stored stored, Exception cause) {

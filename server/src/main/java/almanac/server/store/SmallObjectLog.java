@@ -107,7 +107,7 @@ final class SmallObjectLog implements AutoCloseable {
             file = LogFile.create(folder, numbers.getAsLong());
             current = file;
             created.accept(file);
-            Disk.syncFolder(folder);
+            Disk.sync(folder);
         }
         return file;
     }

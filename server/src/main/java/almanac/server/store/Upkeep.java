@@ -42,7 +42,10 @@ final class Upkeep {
         for (Stored stored : reads.corrupt()) {
             String name = stored.seal().name();
             for (Replica peer : placement.ranked(name)) {
-                if (!peer.equals(self) && !peer.isSuspect() && reads.isCorrupt(stored) && isCurrent(stored)) {
+                if (!peer.equals(self)
+                        && !peer.isSuspect()
+                        && reads.isCorrupt(stored)
+                        && objects.catalog().isCurrent(stored)) {
                     copies.copy(peer, sealAt(peer, name), Purpose.RECOVERY);
                 }
             }
@@ -85,7 +88,7 @@ final class Upkeep {
         List<CompletableFuture<Void>> moves = new ArrayList<>();
         for (Stored.InLog record : file.scan()) {
             String name = record.seal().name();
-            if (isCurrent(record)) {
+            if (objects.catalog().isCurrent(record)) {
                 Wire.Answer answer = reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
                 if (answer.found() == Wire.Found.YES) {
                     moves.add(objects.saveSmall(name, answer.bytes(), Purpose.RECOVERY, record::equals));
@@ -112,10 +115,6 @@ final class Upkeep {
                 .stream()
                 .filter(seal -> seal.name().equals(name))
                 .toList();
-    }
-
-    private boolean isCurrent(Stored stored) {
-        return stored.equals(objects.catalog().find(stored.seal().name()));
     }
 
     private List<Seal> pageAfter(String name) {

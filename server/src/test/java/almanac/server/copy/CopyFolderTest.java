@@ -40,14 +40,14 @@ class CopyFolderTest {
     @Test
     void fileThatWasDamagedWhileOpenIsFetchedAgainWhenItIsNextOpened() throws IOException {
         CopyFolder copies = restarted();
-        KeyedFile open = copies.open(FILE).join();
+        KeyedFile open = copies.open(FILE, null).join();
         try (FileChannel channel = FileChannel.open(onlyFile(), WRITE)) {
             channel.write(ByteBuffer.wrap(new byte[Long.BYTES]), open.layout().recordsOffset() - Long.BYTES);
         }
         assertThatThrownBy(() -> open.get(0, new byte[1])).isInstanceOf(CorruptFileException.class);
 
         copies.release(FILE);
-        assertThat(copies.open(FILE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+        assertThat(copies.open(FILE, null).join().bytes().toArray(ValueLayout.JAVA_BYTE))
                 .isEqualTo(CONTENT);
     }
 
@@ -66,11 +66,11 @@ class CopyFolderTest {
     @Test
     void downloadLeavesTheReserveAloneButAFileThatIsThereNeedsNoRoom() throws IOException {
         CopyFolder full = new CopyFolder(folder, new OneObject(), NOBODY, 1, Long.MAX_VALUE);
-        assertThatThrownBy(full.open(FILE)::join).hasMessageContaining("the disk is full");
+        assertThatThrownBy(full.open(FILE, null)::join).hasMessageContaining("the disk is full");
         assertThat(folder).isEmptyDirectory();
 
         restarted();
-        assertThat(full.open(FILE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+        assertThat(full.open(FILE, null).join().bytes().toArray(ValueLayout.JAVA_BYTE))
                 .isEqualTo(CONTENT);
     }
 
@@ -86,7 +86,7 @@ class CopyFolderTest {
     }
 
     private CopyFolder restarted() throws IOException {
-        new CopyFolder(folder, new OneObject(), NOBODY, 1, 0).open(FILE).join();
+        new CopyFolder(folder, new OneObject(), NOBODY, 1, 0).open(FILE, null).join();
         return new CopyFolder(folder, new OneObject(), NOBODY, 1, 0);
     }
 
