@@ -58,6 +58,11 @@ public record Settings(
         public static final Sizes DEFAULT = new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20);
     }
 
+    /** How fast a copy makes large answers for one tenant's lookups that waited or were forwarded. It grows with the heap. */
+    public long largeAnswerBytesPerSecond() {
+        return Math.max(cacheBytes, 32 << 20);
+    }
+
     /** The time between the cleaner's rounds, and the longest that a committer writes to one claim. */
     public long cleaningMillis() {
         return Math.clamp(historyMillis / 5, 1000, 30_000);

@@ -5,6 +5,7 @@ import almanac.engine.Node;
 import almanac.engine.access.Tenants;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Holds each tenant to its rates on this node. Any thread. */
 public final class Rates {
@@ -12,7 +13,7 @@ public final class Rates {
     /** A copy prepays no more than this part of a second, so that a tenant's many tables can't drain its bucket. */
     private static final int PREPAYMENTS_PER_SECOND = 100_000;
 
-    private record Buckets(Bucket edits, Bucket keys) {}
+    private record Buckets(Bucket edits, Bucket keys, Bucket answerBytes) {}
 
     private final Node node;
     private final Tenants tenants;
@@ -42,14 +43,28 @@ public final class Rates {
         return more;
     }
 
-    private void charge(String tenant, Limit limit, long perSecond, int count) {
+    /** Throws while the tenant is in debt for large answers, whatever {@code bytes} is. */
+    public void chargeLargeAnswer(String tenant, int bytes) {
+        Buckets own = bucketsOf(tenant);
+        long perSecond = node.settings().largeAnswerBytesPerSecond();
+        if (own != null && own.answerBytes().take(bytes, perSecond, node.nowMillis()) > 0) {
+            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many of this tenant's large lookups waited or were forwarded"
+                    + " to node " + node.id() + " at once. Send fewer at a time, or straight to a copy.");
+        }
+    }
+
+    private @Nullable Buckets bucketsOf(String tenant) {
         // A get takes no lock, which computeIfAbsent may.
         Buckets own = buckets.get(tenant);
+        return own != null || !tenants.isKnown(tenant)
+                ? own
+                : buckets.computeIfAbsent(tenant, _ -> new Buckets(new Bucket(), new Bucket(), new Bucket()));
+    }
+
+    private void charge(String tenant, Limit limit, long perSecond, int count) {
+        Buckets own = bucketsOf(tenant);
         if (own == null) {
-            if (!tenants.isKnown(tenant)) {
-                return;
-            }
-            own = buckets.computeIfAbsent(tenant, _ -> new Buckets(new Bucket(), new Bucket()));
+            return;
         }
         Bucket bucket = limit == Limit.EDITS_PER_SECOND ? own.edits() : own.keys();
         long waitMillis = bucket.take(count, perSecond, node.nowMillis());

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Lookups {
     public static final long MAX_WAIT_MILLIS = 2000;
     private static final int MAX_ANSWER_BYTES = 64 << 20;
+    private static final int SMALL_ANSWER_BYTES = 128 << 10;
     private static final int MAX_WAITING = 20_000;
 
     /** A copy short of {@code minVersion} waits up to {@code waitMillis}. */
@@ -72,7 +73,7 @@ public final class Lookups {
         }
         Rows rows;
         try {
-            rows = view.lookup(keys, MAX_ANSWER_BYTES);
+            rows = charged ? lookUpPaced(table, view, keys) : view.lookup(keys, MAX_ANSWER_BYTES);
         } catch (CorruptFileException | InternalError damage) {
             // The error is how Java reports a mapped page that can't be read.
             copies.reportDamage(copy, view);
@@ -87,6 +88,20 @@ public final class Lookups {
         }
         copy.keysLookedUp += keys.count();
         return new Answer(view.version(), stale, node.id(), view.schema(), rows);
+    }
+
+    /**
+     * Lookups that waited or were forwarded are answered together, and no slow reader holds the next one back. A few
+     * kilobytes of them could ask for more than the heap holds.
+     */
+    private @Nullable Rows lookUpPaced(TableName table, TableView view, Keys keys) {
+        Rows rows = view.lookup(keys, SMALL_ANSWER_BYTES);
+        if (rows == null) {
+            rates.chargeLargeAnswer(table.tenant(), 0);
+            rows = view.lookup(keys, MAX_ANSWER_BYTES);
+            rates.chargeLargeAnswer(table.tenant(), rows == null ? MAX_ANSWER_BYTES : rows.bytes().length);
+        }
+        return rows;
     }
 
     /** Waits and forwards as needed. Tasks only. */

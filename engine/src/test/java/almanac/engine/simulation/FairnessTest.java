@@ -17,6 +17,7 @@ import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Keys;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,6 +113,30 @@ class FairnessTest {
             assertThat(scene.outside.await(other).version()).isEqualTo(2);
             scene.outside.sleep(Lookups.MAX_WAIT_MILLIS);
             assertThat(scene.outside.await(lookUp(scene, TABLE, 1)).version()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void largeLookupsThatWaitedCannotAllBeAnsweredAtOnceButSmallOnesCan() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            limit(scene, Limit.KEYS_PER_SECOND, 1_000_000);
+            long version = scene.put("large", "a=" + "x".repeat(100_000));
+            scene.front = holder(scene, TABLE);
+            Lookups.Lookup large = new Lookups.Lookup(
+                    TABLE, Keys.of(Collections.nCopies(100, "large")), version + 1, Lookups.MAX_WAIT_MILLIS);
+            List<CompletableFuture<Answer>> flood =
+                    all(20, _ -> scene.front.serve(engine -> engine.lookups().lookup(large)));
+            CompletableFuture<Answer> small = lookUp(scene, TABLE, version + 1);
+            scene.outside.sleep(100);
+            scene.put("k0", "a=2");
+            scene.outside.sleep(1000);
+
+            // The fourth answer of 10 MB overdraws 32 MiB.
+            assertThat(throttled(flood)).isEqualTo(16);
+            assertThat(small).isCompleted();
+            assertThat(scene.call(engine -> engine.lookups().lookup(large)).version())
+                    .isEqualTo(version + 1);
         });
     }
 
