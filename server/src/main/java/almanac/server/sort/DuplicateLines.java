@@ -14,7 +14,8 @@ final class DuplicateLines {
     /** Lines take four bytes a row, so only this much of an upload keeps them. */
     static final int KEPT_BYTES = 32 << 20;
 
-    private static final String CURE = " Remove all but one, or pass duplicates=first or duplicates=last.";
+    private static final String CURE = " Remove all but one, or pass duplicates=first or duplicates=last."
+            + " A new table is keyed by its first column, unless you pass key=.";
 
     private DuplicateLines() {}
 
