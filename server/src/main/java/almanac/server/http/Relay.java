@@ -88,8 +88,12 @@ final class Relay {
                 })
                 .handler(paced(request, onward, () -> !request.isEnded()))
                 .endHandler(_ -> {
-                    sentWhole = true;
-                    onward.end();
+                    // Once it is done, chunks are dropped. An end after that would pass for a whole file, or give the
+                    // pool a connection on which the builder still awaits the rest.
+                    if (!done.isDone()) {
+                        sentWhole = true;
+                        onward.end();
+                    }
                 })
                 .resume();
     }
