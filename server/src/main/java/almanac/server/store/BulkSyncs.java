@@ -2,16 +2,21 @@ package almanac.server.store;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Paces bulk writes, so that a small sync on the same disk never finds much ahead of it. While no edit is being saved,
- * slices are twice as large, and twice as many are synced at once.
+ * slices are twice as large, and twice as many are in flight.
  */
 final class BulkSyncs {
     private static final int QUIET_FACTOR = 2;
     private static final long QUIET_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private interface Step {
+        void run() throws IOException;
+    }
 
     private final long sliceBytes;
     private final Semaphore turns;
@@ -31,12 +36,20 @@ final class BulkSyncs {
         return isQuiet() ? QUIET_FACTOR * sliceBytes : sliceBytes;
     }
 
-    /** Waits for a turn, and syncs. */
+    /** Sends a slice to the disk, without the flush that the edits' syncs would queue behind. */
+    void writeBack(Path file) throws IOException {
+        inTurn(() -> WriteBack.all(file));
+    }
+
     void sync(FileChannel channel) throws IOException {
+        inTurn(() -> channel.force(false));
+    }
+
+    private void inTurn(Step step) throws IOException {
         int permits = isQuiet() ? 1 : QUIET_FACTOR;
         turns.acquireUninterruptibly(permits);
         try {
-            channel.force(false);
+            step.run();
         } finally {
             turns.release(permits);
         }

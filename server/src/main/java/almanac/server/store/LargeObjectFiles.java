@@ -50,7 +50,7 @@ final class LargeObjectFiles {
         return found;
     }
 
-    /** Blocks until the object is durable. It is synced slice by slice. */
+    /** Blocks until the object is durable. Bulk data goes to the disk slice by slice. */
     Stored.InFile write(SealedReader reader, Lane lane) throws IOException {
         Seal seal = reader.seal();
         String file = "%s_%016x".formatted(seal.name().replace('/', '.'), numbers.incrementAndGet());
@@ -59,9 +59,9 @@ final class LargeObjectFiles {
             Disk.write(channel, 0, reader.prefix());
             long[] synced = {0};
             reader.readContent((position, piece) -> {
-                if (position - synced[0] >= bulkSyncs.sliceBytes()) {
+                if (lane == Lane.BULK && position - synced[0] >= bulkSyncs.sliceBytes()) {
                     synced[0] = position;
-                    sync(channel, lane);
+                    bulkSyncs.writeBack(draft);
                 }
                 Disk.write(channel, seal.prefixBytes() + position, piece);
             });
