@@ -52,3 +52,7 @@ timer resumes whatever has drained (`FlowTest`). After that, 80 of 80 were whole
 | **A committer that had lost only the pointer service held its tables for 3 s** | In the simulation | It says so after 1 s, and its calls move if another is fit | `editGetsRoundACommitterThatIsCutOffFromThePointerServiceAlone` |
 | **Waiting and idle nodes took most of two cores**, and a builder under `nice` got what was left | The cost, not the starving | [Fewer polls, and no `nice` on a crowded machine](failover.md#cold-start) | `nodeThatCallsNoCommitterPingsEachOnlyOnceASecond`, `NodeLaunchTest` |
 | **A relay's state was shared by two event loops.** Its list of flows threw, as an error in the log. Its count of unsent bytes could lose an update, and so stall an export | The error | Both are thread-safe | None: it is a race of a few instructions |
+
+**A relay could poison a pooled connection.** The checker once got 400 for a well-formed upload, just after the same node had relayed an
+early refusal. After the reply, a relay dropped the rest of the request but could still end it, which returns the connection to the pool
+while the builder awaits the body. A relay that is done now ends nothing. This was found by reading, and was not reproduced.

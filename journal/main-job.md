@@ -61,10 +61,42 @@ Measured on 150M rows with the old pools, one run of two replaces each. The lose
 Committing first ran first on its machine, which inflates its times. But every later edit waits behind the download, and
 that alone breaks two guards.
 
-## Other ways to ship a table: reasoned, not built
+## Why one connection stops at 1 GB/s
 
-| Option | Why not yet |
-|---|---|
-| Shipping runs while the upload arrives | It could overlap the two phases and save up to half the time. But each copy would sort for itself, on the cores that answer lookups, and the store would still have to write the finished files |
-| Compressed files | Copies map plain files, so each would pay to unpack, and CPU beside lookups is what is short on one machine. Ranged reads would need a block index. It is most promising where a slow link or disk is the bound |
-| Shipping only what differs | Rows are spread by hash, so a few changed rows touch every file. It needs a comparison with the old base, row by row. The main job changes 15 rows in 16, and would gain nothing |
+Each thread's CPU time, sampled twice a second on a loaded machine, showed the builder's one event loop at a full core, nearly all
+of it in the kernel. The heap grew with the parsed rows, so the loop took the first touch of every new page. Rows now lie
+[outside the heap](upload-sort.md#later-runs-outside-the-heap), and connections are read 256 KiB at a time instead of 64.
+
+We expected 2.5 GB/s from that, and **got no more than 1.1**. The loop is still full, about half in the kernel and half in Java: it
+receives each byte, then twice zeroes an array and copies into it. A bare `recv` costs 0.3 to 0.5 CPU seconds a GB on the loaded
+machine. The sorter alone takes 2.7 GB/s. Taking the two copies off the loop is the next step, and was not tried. Whether the
+machine's congestion control (BBR) also limits loopback wasn't established.
+
+Figures at commit 9dc011f, on the otherwise idle machine. The replaces have 150M rows, 20,000 tables and windows of 2 s. Its CPUs
+waited for the host for 2 to 4% of the time during them, so they can't be set beside the earlier table. One run each, in this order.
+
+| Variant | Sent, s | Live, s | Worst lookup p99, ms | Worst edit visible p99, ms |
+|---|---|---|---|---|
+| Slices of 2 MiB, each synced | 5.1, 3.8 | 18.1, 11.2 | 11.1, 9.3 | 110, 87 |
+| **Slices of 1 MiB, written back without a flush** | 3.6, 3.7 | 9.7, 9.5 | 5.8, 7.9 | 63, 59 |
+| Slices of 2 MiB, each synced, and [compressed](shipping.md) | 3.7, 4.3 | 11.5, 11.6 | 11.5, 7.7 | 80, 100 |
+
+The first line also ran in memory that the machine had not used before, which favours the second. That was chosen because
+[the disk alone](store-bulk-writes.md) had shown the same. On a quiet load, 16 build threads gained nothing over 8 (7.8 against 7.3 s).
+
+The two phases are serial by nature: any row may belong in any file. Within the second, sorting, saving and staging overlap
+file by file, and the rebase overlaps the end of staging. [Shipping](shipping.md) has the designs that overlap the phases.
+
+## A long upload
+
+With 180,000 racing edits in 60 s, 300M rows were live 23.7 s after the last byte, against a target of 10. It was the machine's
+first run at that size, and the serving nodes used about twice their usual CPU time, as first runs do. The rebase is a small part:
+with 60M rows and one copy on the loaded machine, the same edits left 3.1 s from the last byte to live. Racing puts and deletes need
+no reads. But the disk alone needs over 8 s for 300M rows, so the target has little room even on a warm machine.
+
+## The storm
+
+256 small uploads in flight kept the committer, the packs and the copies full, and edits queued among them (reasoned from a
+run on the loaded machine). A builder now has 16 writes on their way to the committers at once, and a write gives up its turn after
+20 ms, so that a slow table holds up no other. Then 10,000 uploads took 12.0 s within every guard, in one run with 20,000 tables.
+Edits were visible in 94 ms at p99 in the first 5 s, and in 32 ms after. The old code was not run beside it.

@@ -34,7 +34,7 @@ arrays take 4 MB. Dealing a slot into buckets of 128 KB first, at the price of o
 48 to 40 s of CPU: less than the halving that was hoped for.
 
 The file writer needs its size in advance, which the runs' indexes give unless there are duplicates. A file with duplicates
-is sorted twice. Lines are not kept, so `duplicate_key` names only the key.
+is sorted twice. A line would cost four bytes a row, so only an upload's first 32 MiB keep theirs, for `duplicate_key`.
 
 ## The collector matters more than the parser
 
@@ -53,4 +53,20 @@ We expected a large heap to be fastest. But on this machine the first touch of a
 | Runs off the heap, G1 | 7.9 s | 128 s | 0.03 s |
 
 Native memory (`experiments/csv-off-heap`) cures the parallel collector but is no faster than G1, and would need reference
-counts on runs. Runs stay on the heap, and a builder does best on G1 without huge pages.
+counts on runs. So runs first stayed on the heap, under G1.
+
+## Later: runs outside the heap
+
+That table timed the sorter alone. In a whole builder, the growing heap made the event loop take the first touch of each page, and
+G1 copied every finished file while it waited for the store. Runs over 1 MiB are now native memory, counted by their users. With
+that, for 100M rows on a machine under a load of 50, one run each:
+
+| Collector | The builder's CPU, s | Fresh memory touched | Longest pause seen |
+|---|---|---|---|
+| G1, regions of 128 MB | 56 | | 0.8 s |
+| G1, regions of 8 MB | 38 | 6.3 GB | 0.02 s |
+| ZGC, with a soft limit of 1.5 GB | 40 | 4.6 GB | |
+
+With runs on the heap it had been 71 s. ZGC was chosen, with a young collection twice a second in place of the soft limit, which a
+large cache would exceed. That costs about 5% of a core. A heap of 512 MB peaked at 0.8 to 0.9 GB of resident memory in all, and one of 2 GB
+at 1.7 GB.
