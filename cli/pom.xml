@@ -4,6 +4,10 @@
   <parent><groupId>com.tallyhook.almanac</groupId><artifactId>almanac</artifactId><version>0.1.0</version></parent>
   <artifactId>almanac-cli</artifactId>
 
+  <properties>
+    <!-- Test classes start clusters of their own, so they run side by side, one for each ten cores. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
   <dependencies>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-client</artifactId><version>${project.version}</version></dependency>

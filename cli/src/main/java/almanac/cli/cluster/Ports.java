@@ -3,13 +3,17 @@ package almanac.cli.cluster;
 import almanac.engine.Role;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +25,7 @@ public final class Ports {
     static final int MOST_ON_A_HOST = 200;
     static final String LOOPBACK = "127.0.0.1";
     private static final int CONNECT_MILLIS = 2000;
+    private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
     private final String host;
     private final int first;
@@ -70,8 +75,18 @@ public final class Ports {
                 .limit(200)
                 .filter(first -> IntStream.range(first, first + MOST_ON_A_HOST)
                         .allMatch(port -> whyUnusable(LOOPBACK, port) == null))
+                .filter(Ports::reserve)
                 .findFirst()
                 .orElseThrow(() -> new ClusterException("found no 200 free ports in a row from 10000 to 19999"));
+    }
+
+    /** A cluster that is starting or stopped leaves its ports free, so this process holds the first one's UDP twin. */
+    private static boolean reserve(int first) {
+        try {
+            return RESERVATIONS.add(new DatagramSocket(new InetSocketAddress(LOOPBACK, first)));
+        } catch (SocketException taken) {
+            return false;
+        }
     }
 
     /** The ports after the last that a host's nodes have. */
