@@ -1,0 +1,38 @@
+# A review of the code's design
+
+**Question.** Has each file one job, is any logic written twice, and is anything left over from experiments?
+
+**Method.** A model read the main Java source of `format`, `engine`, `server`, `client` and `cli`. Scripts listed repeated
+runs of lines, methods that no compiled class calls, and tests without an assertion. The tests and the web page were only
+searched, not read. `checker` was left out, since it repeats the product's rules on purpose. Nothing was timed.
+
+The search for repeated lines found little: nearly all its pairs were lists of fields or options. The real repeats were
+rules of one to five lines, spelled differently each time, which only reading found.
+
+## Changed
+
+| Found | Now |
+|---|---|
+| The upload limit was checked in four places with three messages, one of which said GB for GiB. One check couldn't be reached | `Limits.checkUpload` |
+| The committer and the recovery each had a cap on a pointer's fresh bytes | `Pointer.to` |
+| Whether a header has a schema's columns, three times | `Schema.hasColumns` |
+| Whether an upload is recorded, a table's open uploads, whether a node is draining: two to four times each | `Upload.isRecorded`, `Upload.of`, `Draining.includes` |
+| A table's size, and an inline file's bytes | `Table.bytes`, `FileRef.inlineBytes` |
+| Whole writes and syncs, again in backups, copies and the pointer service | `Disk` |
+| Trusting a cluster's CA, and killing all its nodes | `Trust`, `LocalCluster.killAll` |
+| A fan-in parameter and `Run.rows`, used only by the compaction experiment | In the experiment |
+| Two methods without a caller, an overload of `MappedFiles.open` that the engine never used, and a token's salt that could be null | Gone |
+| `Footprint` also measured memory, and `Intake` also checked the disks | Moved to their one caller each |
+| No test called 23 of the client's upload options and reply fields | A test on a real cluster calls them, and found none wrong |
+
+## Left as it is
+
+- **Five private CRC-32C methods of three lines.** Each is plumbing around the JDK's class, inside a frozen format.
+- **The benchmark's own RESP parser and hedging.** It must check answers without an object for each cell, and can use the
+  client instead with `--library`.
+- **The client's copies of the limits and of `TableName`.** It depends on no other module.
+- **Records and cells are decoded in several places** (`KeyedFile`, `MergeCursor`, the sorter, both reply writers). They are hot
+  loops, and joining them would need timing.
+- **`Disk` and `Threads` live in the store's package**, although other packages use them.
+- **Names that recur across packages**, such as `Run`, `Slice`, `Catalog` and `Placement`. Each is plain where it stands.
+- **`PeerNetwork`'s constructor without TLS and two counters** are there only for tests.
