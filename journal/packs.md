@@ -3,7 +3,7 @@
 **Problem.** 4,000 edits a second fall on thousands of tables, so batching by table leaves nearly one commit an edit.
 
 `experiments/packs/object-per-commit.patch` gives each commit an object of its own, with its files and snapshot still in
-one, and with swaps still sharing Raft entries. That is the kindest form of it: the brief's files apart would be four times
+one, and with swaps still sharing Raft entries. That is the kindest form of it: storing the files apart would be four times
 the objects. Both sides ran `bench edits --tables 5k --keys 0 --stores 3` at 4,000 edits/s for 20 s, in turn, twice each. The
 machine was overloaded (a load of 70 to 140 on 32 cores), so the latencies show only which side kept up.
 

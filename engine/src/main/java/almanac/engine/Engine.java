@@ -70,9 +70,7 @@ public final class Engine {
     public void start() {
         node.scheduler().start("start", () -> {
             node.members()
-                    .start(
-                            new Fitness(node.scheduler(), node.catalog()),
-                            id -> node.catalog().has(Draining.FAMILY.key(id)));
+                    .start(new Fitness(node.scheduler(), node.catalog()), id -> Draining.includes(node.catalog(), id));
             node.catalog().start();
             lookups.start();
             compactor.start();

@@ -89,7 +89,7 @@ final class Testbed implements AutoCloseable {
 
     /** Returns the seconds from the launch until all nodes were ready. */
     double killAndRestart() throws IOException, InterruptedException {
-        killAll(ownCluster());
+        ownCluster().killAll();
         long startNanos = System.nanoTime();
         ownCluster().up();
         return Benchmark.secondsSince(startNanos);
@@ -129,23 +129,13 @@ final class Testbed implements AutoCloseable {
         removed = true;
         try {
             if (own != null) {
-                killAll(own);
+                own.killAll();
             }
             for (Path folder : folders) {
                 delete(folder);
             }
         } catch (IOException | InterruptedException e) {
             throw new BenchException("could not clean up; remove these by hand: " + folders, e);
-        }
-    }
-
-    /** All get the signal before any is waited for, so that none has time to react to the others' end. */
-    private static void killAll(LocalCluster cluster) throws IOException, InterruptedException {
-        for (NodeConfig node : cluster.config().nodes()) {
-            cluster.process(node.id()).ifPresent(ProcessHandle::destroyForcibly);
-        }
-        for (NodeConfig node : cluster.config().nodes()) {
-            cluster.kill(node.id());
         }
     }
 }

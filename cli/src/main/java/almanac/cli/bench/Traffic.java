@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The running lookups and edits, on as few threads as their rates need. */
 final class Traffic {
-    /** A thread is then under half busy. At 600,000 its own queue was much of the lookups' p99. */
+    /** A thread is then under half busy. A busier one's own queue would be much of the lookups' p99. */
     private static final int KEYS_PER_THREAD = 200_000;
 
     private static final int MOST_LOOKUP_THREADS = 10;

@@ -86,9 +86,8 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
             // so many optimizing compilers would more than double the time to start.
             return List.of("-XX:+UseSerialGC", "-Xms48m", "-XX:TieredStopAtLevel=1");
         }
-        // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache. An upload
-        // makes
-        // gigabytes of garbage a second, and goes faster in memory that has been touched before.
+        // Left alone, ZGC takes memory until the heap is full, and that memory is the copies' page cache. An
+        // upload makes gigabytes of garbage a second, and goes faster in memory that has been touched before.
         String minorSeconds = onlyBuilds(node) ? "0.5" : "3";
         return List.of(
                 "-XX:+UseZGC",

@@ -19,7 +19,7 @@ public record Placement(int copies, boolean overwriteEdits, List<String> holders
         Set<String> chosen = new LinkedHashSet<>(holders);
         chosen.retainAll(members.with(Role.SERVE));
         List<String> others = new ArrayList<>(members.ranked(Role.SERVE, table.toString()));
-        others.sort(Comparator.comparing(node -> catalog.get(Draining.FAMILY, node) != null));
+        others.sort(Comparator.comparing(node -> Draining.includes(catalog, node)));
         chosen.addAll(others);
         return new Placement(
                 copies, overwriteEdits, chosen.stream().limit(copies).toList());

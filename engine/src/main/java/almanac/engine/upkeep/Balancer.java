@@ -50,7 +50,7 @@ public final class Balancer {
 
     private List<String> usableNodes() {
         List<String> usable = new ArrayList<>(node.members().with(Role.SERVE));
-        usable.removeIf(server -> node.catalog().get(Draining.FAMILY, server) != null);
+        usable.removeIf(server -> Draining.includes(node.catalog(), server));
         for (String server : node.members().with(Role.SERVE)) {
             if (node.members().isLive(server)) {
                 downSinceMillis.remove(server);

@@ -7,12 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.stream.Stream;
 
 /** What a node's folder holds. */
 public record Footprint(long bytes, long files) {
-    private static final Path STATUS = Path.of("/proc/self/status");
-
     public static Footprint of(Path folder) {
         var counter = new SimpleFileVisitor<Path>() {
             long bytes;
@@ -37,16 +34,5 @@ public record Footprint(long bytes, long files) {
             throw new UncheckedIOException(e);
         }
         return new Footprint(counter.bytes, counter.files);
-    }
-
-    /** This process's resident memory that no file backs, or 0 outside Linux. Linux counts a ZGC heap apart, as shared. */
-    static long anonymousBytes() {
-        try (Stream<String> lines = Files.lines(STATUS)) {
-            return lines.filter(line -> line.startsWith("RssAnon:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                    .sum();
-        } catch (IOException e) {
-            return 0;
-        }
     }
 }

@@ -14,6 +14,9 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's health, status and metrics, and its door for other nodes. */
@@ -114,9 +118,20 @@ final class NodeOperations implements Operations {
         Footprint footprint = engine.node().compute(() -> Footprint.of(status.folder()));
         set("folder_bytes", footprint.bytes());
         set("folder_files", footprint.files());
-        set("anonymous_bytes", Footprint.anonymousBytes());
+        set("anonymous_bytes", anonymousBytes());
         // A store with many files is counted less often.
         engine.node().scheduler().sleep(Math.min(600_000, 100 * (engine.node().nowMillis() - startMillis)));
+    }
+
+    /** This process's resident memory that no file backs, or 0 outside Linux. Linux counts a ZGC heap apart, as shared. */
+    private static long anonymousBytes() {
+        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
+            return lines.filter(line -> line.startsWith("RssAnon:"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                    .sum();
+        } catch (IOException e) {
+            return 0;
+        }
     }
 
     private void set(String name, long value) {

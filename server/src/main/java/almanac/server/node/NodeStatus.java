@@ -143,7 +143,7 @@ final class NodeStatus {
         status.put("url", node.url().toString());
         status.put("up", report != null);
         status.put("ready", report != null && report.ready());
-        status.put("draining", engine.node().catalog().has(Draining.FAMILY.key(node.id())));
+        status.put("draining", Draining.includes(engine.node().catalog(), node.id()));
         status.put(
                 "safe_to_stop",
                 report == null || node.roles().stream().allMatch(role -> canSpare(node, role, reports)));
