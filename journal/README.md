@@ -24,6 +24,9 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Whole-table copies, beside sharded ones](whole-table-copies.md)
 - [Copies pull commits; committers don't push them](push-or-pull.md)
+- [A copy's store: mapped hash files, beside RocksDB](copy-store.md)
+- [Checking every read](bucket-checks.md)
+- [Starting a serving node with 100,000 tables](first-loads.md)
 - [Where copies go](placement.md)
 - [The HTTP and RESP layer](http-and-resp.md)
 - [The client: getting round a node that is dead, frozen or behind](client.md)

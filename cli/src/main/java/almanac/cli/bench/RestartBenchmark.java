@@ -49,7 +49,7 @@ final class RestartBenchmark extends UnderLoad {
         report.line("verified", "%,d answers", run.verify(load.sample));
 
         double coldSeconds = testbed.killAndRestart();
-        report.line("cold start", "ready in %.1f s; CPU s of the new processes %s", coldSeconds, run.usage.cpu());
+        report.line("cold start", "ready in %.1f s; CPU s since each process began: %s", coldSeconds, run.usage.cpu());
         report.line("verified", "%,d answers", run.verify(load.sample));
         report.figure("empty_node_seconds", emptySeconds);
         report.figure("cold_start_seconds", coldSeconds);
