@@ -28,7 +28,8 @@ turn pauses of 0.3 s into elections.
 
 **The long stalls.** They came back whenever the machine was short of processor time. At a load average over 100, a killed
 committer cost 7 s and a frozen leader 3.6 s at half the load; at the full rate of edits, they waited 11 s with no fault at all.
-Clients that resend after silence then add to the load. The 24 s stall itself was not reproduced, and no cause particular to
+Even at 300 edits a second, a committer's return then cost 2.6 s, the only one of twelve faults to miss.
+Clients that resend after silence add to the load. The 24 s stall itself was not reproduced, and no cause particular to
 store nodes was found.
 
 **Partitions.** The stalls of about 3 s on separate machines match two constants: a committer that lost the pointer service

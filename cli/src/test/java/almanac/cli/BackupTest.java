@@ -129,6 +129,10 @@ class BackupTest {
         long undone = later.upload(remade.upload()).undo().version();
         recovered.killAll();
 
+        assertThat(almanac.run("recover saved --dir never --above-version " + (1L << 53))
+                        .expect(Exit.FAILED)
+                        .err())
+                .contains("too near 2^53");
         LocalCluster twice = init("twice", "");
         Path object = anyObject();
         byte[] intact = Files.readAllBytes(object);
