@@ -6,6 +6,8 @@ import almanac.server.config.NodeConfig;
 import almanac.server.node.Footprint;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,8 +102,9 @@ final class LookupsBenchmark extends Benchmark {
         run.deleteHotFile(0);
         int copy = run.placement.copiesOf(Dataset.HOT)[0];
         NodeConfig node = run.cluster.with(Role.SERVE).get(copy);
+        Path folder = run.cluster.folderOf(node);
         double bytesPerRow =
-                (double) Footprint.of(run.usage.cluster().folderOf(node)).bytes() / data.rows;
+                Files.exists(folder) ? (double) Footprint.of(folder).bytes() / data.rows : 0;
         if (bytesPerRow > 0) {
             report.line("copy", "%.2f bytes a row in the files that %s maps", bytesPerRow, node.id());
             report.figure("bytes_per_row", bytesPerRow);

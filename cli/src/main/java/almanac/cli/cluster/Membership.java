@@ -15,9 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, removes and restarts the nodes of a running cluster, one change at a time. */
 public final class Membership implements AutoCloseable {
+    private static final int LOOKS = 5;
+
     private final FileChannel turn;
     private final ClusterConfig cluster;
     private final Machines machines;
@@ -123,6 +126,23 @@ public final class Membership implements AutoCloseable {
     /** A change starts from a whole cluster: two changes of the stores or the pointers at once could lose data. */
     private Rollout check(ClusterConfig next, NodeConfig changed) {
         next.requireEveryRole();
+        String unfit = whyNotWhole(changed);
+        // A busy node may miss one look.
+        for (int look = 1; look < LOOKS && unfit != null; look++) {
+            unfit = whyNotWhole(changed);
+        }
+        if (unfit != null) {
+            throw new ClusterException(
+                    unfit + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");
+        }
+        Rollout rollout = new Rollout(next, machines, watch, log, force);
+        if (changed.has(Role.STORE) || changed.has(Role.POINTER)) {
+            rollout.requireLookupsSurvive(changed.has(Role.POINTER), holders());
+        }
+        return rollout;
+    }
+
+    private @Nullable String whyNotWhole(NodeConfig changed) {
         NodeConfig witness =
                 cluster.nodes().stream().filter(Ports::isListening).findFirst().orElse(changed);
         Watch.Status status = watch.seenBy(witness);
@@ -134,15 +154,10 @@ public final class Membership implements AutoCloseable {
             }
             boolean fit = status.says(node, lostStore ? "up" : "ready");
             if (!fit || status.of(node).at("/config/needs_restart").asBoolean(false)) {
-                throw new ClusterException(node.id() + (fit ? " has yet to take in the last change" : " is not ready")
-                        + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");
+                return node.id() + (fit ? " has yet to take in the last change" : " is not ready");
             }
         }
-        Rollout rollout = new Rollout(next, machines, watch, log, force);
-        if (changed.has(Role.STORE) || changed.has(Role.POINTER)) {
-            rollout.requireLookupsSurvive(changed.has(Role.POINTER), holders());
-        }
-        return rollout;
+        return null;
     }
 
     private void apply(ClusterConfig next, Rollout rollout) throws IOException, InterruptedException {
