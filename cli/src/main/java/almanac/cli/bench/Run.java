@@ -59,9 +59,7 @@ final class Run {
         EventLoop control = loops.create("control");
         committers = nodes(control, Role.COMMIT, "control");
         builders = nodes(control, Role.BUILD, "upload");
-        // By the seed, so that runs that share a cluster can use different builders.
-        var builder = cluster.with(Role.BUILD)
-                .get(Math.floorMod(data.seed, cluster.with(Role.BUILD).size()));
+        var builder = cluster.with(Role.BUILD).getFirst();
         bulkControl = new HttpNodes(control, List.of(builder), credentials, model.findings, "upload");
         senders = IntStream.range(0, Math.clamp(data.parts, 1, data.uploadConnections))
                 .mapToObj(_ -> new HttpNode(loops.create("upload"), builder.url(), credentials, data.uploadConnections))
