@@ -43,11 +43,14 @@ public final class Rates {
         return more;
     }
 
-    /** Throws while the tenant is in debt for large answers, whatever {@code bytes} is. */
-    public void chargeLargeAnswer(String tenant, int bytes) {
+    /**
+     * Throws while the tenant is in debt for large answers, whatever {@code bytes} is. Lookups that were asked together
+     * share one second's worth, however long their answers take to make.
+     */
+    public void chargeLargeAnswer(String tenant, int bytes, long askedMillis) {
         Buckets own = bucketsOf(tenant);
         long perSecond = node.settings().largeAnswerBytesPerSecond();
-        if (own != null && own.answerBytes().take(bytes, perSecond, node.nowMillis()) > 0) {
+        if (own != null && own.answerBytes().take(bytes, perSecond, askedMillis) > 0) {
             throw ErrorCode.TOO_MANY_REQUESTS.because("Too many of this tenant's large lookups waited or were forwarded"
                     + " to node " + node.id() + " at once. Send fewer at a time, or straight to a copy.");
         }

@@ -53,11 +53,11 @@ public final class Lookups {
 
     /** The fast path: any thread, no lock. Null means that {@link #lookup} must do it. */
     public @Nullable Answer tryHere(TableName table, Keys keys, long minVersion) {
-        return read(table, keys, minVersion, /* charged= */ false);
+        return read(table, keys, minVersion, /* charged= */ false, /* askedMillis= */ 0);
     }
 
     /** A lookup is charged once, on the node that the client asked. */
-    private @Nullable Answer read(TableName table, Keys keys, long minVersion, boolean charged) {
+    private @Nullable Answer read(TableName table, Keys keys, long minVersion, boolean charged, long askedMillis) {
         Copy copy = copies == null ? null : copies.get(table);
         if (copy == null) {
             return null;
@@ -73,7 +73,7 @@ public final class Lookups {
         }
         Rows rows;
         try {
-            rows = charged ? lookUpPaced(table, view, keys) : view.lookup(keys, MAX_ANSWER_BYTES);
+            rows = charged ? lookUpPaced(table, view, keys, askedMillis) : view.lookup(keys, MAX_ANSWER_BYTES);
         } catch (CorruptFileException | InternalError damage) {
             // The error is how Java reports a mapped page that can't be read.
             copies.reportDamage(copy, view);
@@ -94,12 +94,12 @@ public final class Lookups {
      * Lookups that waited or were forwarded are answered together, and no slow reader holds the next one back. A few
      * kilobytes of them could ask for more than the heap holds.
      */
-    private @Nullable Rows lookUpPaced(TableName table, TableView view, Keys keys) {
+    private @Nullable Rows lookUpPaced(TableName table, TableView view, Keys keys, long askedMillis) {
         Rows rows = view.lookup(keys, SMALL_ANSWER_BYTES);
         if (rows == null) {
-            rates.chargeLargeAnswer(table.tenant(), 0);
+            rates.chargeLargeAnswer(table.tenant(), 0, askedMillis);
             rows = view.lookup(keys, MAX_ANSWER_BYTES);
-            rates.chargeLargeAnswer(table.tenant(), rows == null ? MAX_ANSWER_BYTES : rows.bytes().length);
+            rates.chargeLargeAnswer(table.tenant(), rows == null ? MAX_ANSWER_BYTES : rows.bytes().length, askedMillis);
         }
         return rows;
     }
@@ -190,13 +190,14 @@ public final class Lookups {
     }
 
     private Answer fromOwnCopy(Lookup lookup, long waitMillis) {
-        Answer answer = read(lookup.table(), lookup.keys(), lookup.minVersion(), /* charged= */ true);
+        long askedMillis = node.nowMillis();
+        Answer answer = read(lookup.table(), lookup.keys(), lookup.minVersion(), /* charged= */ true, askedMillis);
         if (answer != null) {
             return answer;
         }
         Copy copy = copies == null ? null : copies.await(lookup.table(), lookup.minVersion(), waitMillis);
         TableView view = copy == null ? null : copy.view;
-        answer = read(lookup.table(), lookup.keys(), lookup.minVersion(), /* charged= */ true);
+        answer = read(lookup.table(), lookup.keys(), lookup.minVersion(), /* charged= */ true, askedMillis);
         if (answer != null) {
             return answer;
         }

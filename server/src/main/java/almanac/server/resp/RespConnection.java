@@ -3,6 +3,7 @@ package almanac.server.resp;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.serve.Answer;
 import almanac.format.Keys;
@@ -32,6 +33,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_QUEUED_REPLIES = 256;
     private static final int MAX_AWAITED_KEYS = Limits.KEYS_PER_LOOKUP;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
+    /** Lookups that were already waiting are refused past this. Netty counts a TLS connection's unsent bytes in an int. */
+    private static final int MAX_UNSENT_BYTES = 256 << 20;
+
     private static final int WRITE_BYTES = 128 << 10;
 
     /** A client gets between one and two of these to send its token, and to finish a command that it has begun. */
@@ -231,7 +235,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         try {
-            write.run();
+            if (later.keys() > 0 && queuedBytes + channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+                out.error(ErrorCode.TOO_MANY_REQUESTS
+                        .because("This connection has over " + (MAX_UNSENT_BYTES >> 20)
+                                + " MiB of replies unread. Pipeline fewer large lookups.")
+                        .problem());
+            } else {
+                write.run();
+            }
             hold(slot, out.take(channel));
         } finally {
             out.truncate(0);
