@@ -59,5 +59,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Bugs that the simulation and its tests found](bugs.md)
 - [The black-box checker](checker.md)
 - [Do the adapters keep the ports' contracts?](adapter-review.md)
+- [Does the code match its libraries?](library-review.md)
 - [A review of the code's design](design-review.md)
 - [The benchmark's generator and model](benchmarks.md)
