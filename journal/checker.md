@@ -60,12 +60,47 @@ Each was switched on alone, in a copy of the server. The same copy with none swi
 
 An upload that was refused at its opening bound its key without its file, so another file under that key got the same 409
 and not 422. It showed 8 times, and nothing was written in any. The server now waits 2 s for the rest of the file, and the
-promises state the exception that remains. The check accepts the replayed refusal only if an attempt broke off or took over
-2 s. That is a little wider than the exception, since a client can't see when the server stopped waiting.
+promises state the exception that remains. It showed again, and the check was widened to accept it after any attempt that
+broke off or took over 2 s, before the cause was known. The cause was [a bug](bugs.md), and the widening would have hidden its
+return. The check now accepts the replayed refusal only if an attempt lasted 2 s, and every cut upload is followed by a reuse.
 
 Edits stalled for 4 to 10 s on five occasions when a pointer node was killed, and once for 24 s after a store node was,
 while lookups failed too. The machine's load average was 100 to 300 on 32 cores. The cause wasn't established, and later
 runs at a load average under 100 didn't show it.
+
+## The second pass
+
+The promises were listed again from the docs, before the checker's source was opened, and the server's source was not opened at
+all. The list is in [promises.md](../docs/promises.md#each-promise-and-its-test). These excuses had no ground in the docs, and went:
+
+| It accepted | Now |
+|---|---|
+| `table_not_found` from a lookup up to 5 s after the table was made | Only if the table was missing during the request |
+| `changes` expiring after 3 uploads, or at a dropped version | Only with time |
+| Any unknown error code over RESP or in a batch of lookups, as if it were a 503 | It needs a cause, like any refusal |
+| Any refusal of a later page; any refusal of a cut upload; any reply to an abort | Each needs a cause, and must agree with the outcome |
+| A retry with the same version but other counts | All fields agree |
+| One answered lookup in a whole outage | None may be turned away |
+| Any count for a row that was edited both before and after the base | Exact, unless the edit left the row as the file had it |
+| A table's making as possible from the start of time | From when it was sent. A doctored record showed this one |
+
+A recovery could have been one more commit in a single history. But versions and outcomes after the backup vanish, so each
+cluster is checked alone: the first export finds the version that the backup holds, and the next model starts from that.
+
+Each new check fails on a doctored record in `VerifierTest` or `BackupTest`. No bugs were planted, since real ones served:
+
+| Found | Seen | Outcome |
+|---|---|---|
+| Damage to a running copy's file was served | 14 wrong lookups and three 500s in 2 faults, at ff6b76a | None in 5 such faults at bcc94eb, which checks each read, nor since |
+| An ETag changed with the order of the columns, so a restore made a condition fail | Once | Fixed |
+| Dropping a table pushed uploads out of the history | At once | An empty base now counts only while it is current, and the docs say so |
+| A patched row is counted as overwritten only if an edited cell is | 1 upload in 30 | The docs now say so |
+| The retry of an upload that ran during a backup gets 409 after a recovery | Once | It keeps its base, as any retry does. The check accepts that case alone |
+| A cut upload's retry got 422 | Once in about 200 | The checker's fault: the JDK's `ofInputStream` had ended the half file as if whole. The Java client had the same hole |
+| A well-formed upload got 400 "not valid HTTP" from a node that had just restarted | Once in 3,500, on separate machines | BUG400 |
+
+Wrong guesses about the rules, each corrected from a record: that making a table counts as an upload (a drop did), and that a
+patched row goes uncounted only if all its earlier edits were patched again.
 
 ## Runs
 
