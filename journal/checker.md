@@ -62,7 +62,8 @@ An upload that was refused at its opening bound its key without its file, so ano
 and not 422. It showed 8 times, and nothing was written in any. The server now waits 2 s for the rest of the file, and the
 promises state the exception that remains. It showed again, and the check was widened to accept it after any attempt that
 broke off or took over 2 s, before the cause was known. The cause was [a bug](bugs.md), and the widening would have hidden its
-return. The check now accepts the replayed refusal only if an attempt lasted 2 s, and every cut upload is followed by a reuse.
+return. The check now accepts the replayed refusal only if an attempt lasted 2 s, and every retry of a cut upload is followed by a
+reuse. Run against 180e040, which has the bug, it failed within a minute.
 
 Edits stalled for 4 to 10 s on five occasions when a pointer node was killed, and once for 24 s after a store node was,
 while lookups failed too. The machine's load average was 100 to 300 on 32 cores. The cause wasn't established, and later
@@ -97,7 +98,8 @@ Each new check fails on a doctored record in `VerifierTest` or `BackupTest`. No 
 | A patched row is counted as overwritten only if an edited cell is | 1 upload in 30 | The docs now say so |
 | The retry of an upload that ran during a backup gets 409 after a recovery | Once | It keeps its base, as any retry does. The check accepts that case alone |
 | A cut upload's retry got 422 | Once in about 200 | The checker's fault: the JDK's `ofInputStream` had ended the half file as if whole. The Java client had the same hole |
-| A well-formed upload got 400 "not valid HTTP" from a node that had just restarted | Once in 3,500, on separate machines | BUG400 |
+| A well-formed upload got 400 "not valid HTTP" from a node that had just restarted | Once in 3,500, on separate machines | A relay could end a request after dropping part of it. That was found by reading and fixed in efb124b, but not reproduced |
+| `cluster remove` said that a node which answered slowly was not ready | Once, at a load average of 90 | Nothing was changed. Probably one probe that timed out |
 
 Wrong guesses about the rules, each corrected from a record: that making a table counts as an upload (a drop did), and that a
 patched row goes uncounted only if all its earlier edits were patched again.
@@ -122,3 +124,25 @@ The one machine was shared with other work throughout, so stalls are rough. CPU 
 Two more runs were stopped to ease the machine's load. They were never verified, and aren't counted. On the separate machines
 a faulty start script left some nodes down after a power loss. The four power losses that hit, or may have hit, a stopped
 node aren't counted either.
+
+The second pass ran at load averages of 25 to 140 on 32 cores. An operator's command counts as a fault.
+
+| Commit | Where | Seed | Faults | Violations when run |
+|---|---|---|---|---|
+| ff6b76a | Loopback, damage | 1 | 4 | Wrong rows from a damaged copy; the rules for drops and patched rows |
+| 470a021 | Loopback, commands | 2 | 7 | The rule for patched rows |
+| 470a021 | Loopback, commands, TLS | 3 | 9 | The ETag |
+| bcc94eb | Loopback, damage | 1 | 10 | 0 |
+| 424e51b | Namespaces | 4 | 22 | The cut that was none |
+| 424e51b | SeaweedFS | 5 | 12 | The base that a backup held |
+| 7c43cef | Loopback, four times the edits | 6 | 26 | The rule for empty bases; 0 with the model corrected |
+| 9dc011f | Three all-role nodes, TLS | 7, twice | 3 and 11 | The checker left out `--force`; then the refused `remove` |
+| 1313b80 | Loopback, commands | 8 | 14 | 0 |
+| 2d78bfd | Loopback | 9 | 11 | 0 |
+| ff36a06 | Three separate machines | 41 | 41 | The 400 |
+| 9dc011f | Three separate machines, TLS | 42 | 45 | 0 |
+| 1313b80 | Three separate machines | 43 | 32 | 0 |
+
+The 129 on one machine were 26 of damage to running nodes, 25 changes of nodes, 18 kills, 16 of the network, 12 restarts from an
+empty, old or damaged folder, 8 outages of a whole service, 7 pauses, 5 recoveries, 4 full disks, 3 backups, 3 rolling restarts
+and 2 clock jumps.
