@@ -1,6 +1,6 @@
 # Where copies go
 
-All of this is reasoned, and tested on the planner alone. It hasn't been measured on many nodes.
+The choice is reasoned. [Scale](../docs/scale.md#changes-under-load) has what it did on a running cluster.
 
 | Option | |
 |---|---|
