@@ -78,7 +78,7 @@ public final class Balancer {
                 tables.add(
                         new Moves.Held(table, record.get(), bytes.applyAsLong(table), traffic.getOrDefault(table, 0L)));
             }
-            return new Moves(tables, usable, node.members()::isLive).plan(TABLES_PER_ROUND);
+            return Moves.plan(tables, usable, node.members()::isLive, TABLES_PER_ROUND);
         });
         List<Map.Entry<String, List<String>>> moves = List.copyOf(plan.entrySet());
         Tasks.forEach(

@@ -21,10 +21,17 @@ final class Moves {
     static final long KEYS_PER_COPY_SECOND = 500_000;
     /** What a table weighs beside its files, so that many tiny ones spread too. */
     private static final long TABLE_BYTES = 4096;
+
+    private static final long LARGE_BYTES = 1 << 20;
+
     /** Nodes count as level within a tenth of the mean, or within this much. */
     private static final long SLACK_BYTES = 16 << 20;
 
     record Held(String table, Placement placement, long bytes, long keysPerSecond) {
+        boolean isLarge() {
+            return bytes >= LARGE_BYTES;
+        }
+
         long weight() {
             return bytes + TABLE_BYTES;
         }
@@ -37,15 +44,29 @@ final class Moves {
 
     private final Map<String, List<String>> planned = new LinkedHashMap<>();
 
-    Moves(List<Held> tables, List<String> usable, Predicate<String> isLive) {
+    private Moves(List<Held> tables, List<String> usable, Predicate<String> isLive) {
         this.tables = tables;
         this.isLive = isLive;
         usable.stream().sorted().forEach(node -> load.put(node, 0L));
         tables.forEach(table -> table.placement().holders().forEach(node -> shift(node, table.weight())));
     }
 
-    /** New holders for up to {@code limit} tables. Each plan for a table only adds holders, or only removes them. */
-    Map<String, List<String>> plan(int limit) {
+    /**
+     * New holders for up to {@code limit} large tables, and as many small ones. Each plan for a table only adds holders,
+     * or only removes them. The two kinds are levelled apart: otherwise one large copy would drive thousands of small
+     * ones off its node, and their traffic would gather on a few others.
+     */
+    static Map<String, List<String>> plan(List<Held> tables, List<String> usable, Predicate<String> isLive, int limit) {
+        Map<String, List<String>> planned = new LinkedHashMap<>();
+        for (boolean large : List.of(true, false)) {
+            List<Held> kind =
+                    tables.stream().filter(table -> table.isLarge() == large).toList();
+            planned.putAll(new Moves(kind, usable, isLive).plan(limit));
+        }
+        return planned;
+    }
+
+    private Map<String, List<String>> plan(int limit) {
         if (load.isEmpty()) {
             return planned;
         }

@@ -66,6 +66,17 @@ class MovesTest {
         assertThat(step("a", "b", "c", "d")).containsKey("z");
     }
 
+    @Test
+    void aLargeTableDrivesNoSmallOnesOffItsNodes() {
+        add("large", 1000 * MEGABYTE, 0, "a", "b", "c");
+        for (int table = 0; table < 1000; table++) {
+            add("first" + table, MEGABYTE / 10, 0, "a", "b", "c");
+            add("second" + table, MEGABYTE / 10, 0, "d", "e", "f");
+        }
+
+        assertThat(step("a", "b", "c", "d", "e", "f")).isEmpty();
+    }
+
     private void settle(String... usable) {
         for (int round = 0; round < 20; round++) {
             if (step(usable).isEmpty()) {
@@ -76,7 +87,7 @@ class MovesTest {
     }
 
     private Map<String, List<String>> step(String... usable) {
-        Map<String, List<String>> plan = new Moves(List.copyOf(tables.values()), List.of(usable), _ -> true).plan(1000);
+        Map<String, List<String>> plan = Moves.plan(List.copyOf(tables.values()), List.of(usable), _ -> true, 1000);
         plan.forEach((name, holders) -> {
             Moves.Held was = tables.get(name);
             copiesMade += Math.max(0, holders.size() - holders(name).size());

@@ -9,7 +9,6 @@ import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.server.config.ClusterConfig;
-import almanac.server.config.NodeConfig;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ObjectRules;
 import almanac.server.store.Threads;
@@ -62,9 +61,7 @@ public final class CompressingStore implements ClosableObjectStore {
 
     /** Compression pays where files cross a network. On one machine it takes cores from the lookups. */
     public static boolean isWanted(ClusterConfig cluster, boolean remoteStore) {
-        return cluster.settings().containsKey(SETTING)
-                ? cluster.isOn(SETTING)
-: remoteStore || cluster.spansHosts();
+        return cluster.settings().containsKey(SETTING) ? cluster.isOn(SETTING) : remoteStore || cluster.spansHosts();
     }
 
     @Override

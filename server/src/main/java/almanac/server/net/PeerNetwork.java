@@ -1,6 +1,5 @@
 package almanac.server.net;
 
-import io.vertx.core.net.NetworkOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.server.config.ClusterConfig;
@@ -16,6 +15,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.NetServerOptions;
+import io.vertx.core.net.NetworkOptions;
 import java.net.UnknownHostException;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;

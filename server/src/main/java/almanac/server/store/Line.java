@@ -1,6 +1,5 @@
 package almanac.server.store;
 
-import io.vertx.core.http.HttpClientOptions;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.ErrorCode;
@@ -12,6 +11,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpHeaders;
