@@ -94,6 +94,9 @@ first run at that size, and the serving nodes used about twice their usual CPU t
 with 60M rows and one copy on the loaded machine, the same edits left 3.1 s from the last byte to live. Racing puts and deletes need
 no reads. But the disk alone needs over 8 s for 300M rows, so the target has little room even on a warm machine.
 
+A full ten minutes ran once, on the loaded machine and a RAM disk, with 40M rows, one copy and 10,000 keys a second. It was live 2.1 s
+after the last byte, with no wrong answer. Its latencies missed the guards, most of all in the first window.
+
 ## The storm
 
 256 small uploads in flight kept the committer, the packs and the copies full, and edits queued among them (reasoned from a
