@@ -41,6 +41,11 @@ lookup now remembers whom it has asked since its last pause.
 **A node that comes back waits 15 s** (reasoned). A restarted node greets before it has loaded its copies, and forwards meanwhile.
 Its replies trickle, so it is slow without being silent. A node that loads for longer than that is still exposed to this.
 
+With both in (commit 7a3aa09), `bench failover --victims serve` at the full load on an idle machine failed no lookup in three runs, with
+p99.9 of 35, 25 and 57 ms and a maximum of 180. That includes the node's return, which `Drive` leaves out: there, p99.9 was 13 ms for a
+freeze and 16 ms for a kill, and no lookup took 30. So the return is the suspect, since a lookup that no warm copy can meet still goes to the
+cold node. That was not confirmed.
+
 **One copy for each table and client** (reasoned). Going round the copies spreads load best, but on a hot table each reply raises
 the token past what the next copy has, and lookups bounce. The price is that one client's hottest table loads one node.
 

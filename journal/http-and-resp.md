@@ -52,6 +52,11 @@ times as fast: three times at this depth is out of reach over these sockets.
 | Huge pages for mapped files | In a C loop, no change on an idle machine: 290 ns for a lone miss and about 30 among 16, either way | Dropped |
 | Loops that do nothing but touch the index and the buckets | Separate runs suggested a fifth less. Alternating in one process showed 3%, and four other orders of touching were within 10% | Kept |
 
+Those trials ran before lookups checked checksums, but for the second and the last. With all of it in (commit 7a3aa09), three runs on an
+idle machine with 30M rows gave 0.98 to 1.06 times Valkey unpipelined, 0.98 to 1.37 at 16 deep, 1.3 at 128 deep, and 1.5 to 1.7 in
+batches. So the target of three times is missed. The 2.2 above flattered the batches: Valkey answered 0.8 million keys a CPU second on
+the overloaded machine, and 1.1 million here. How much the checksums took was not measured apart.
+
 The misses are the largest cost left in a batch, at 30% of the samples. The C loop overlaps them three to four times better.
 The likely cause is that each checked read of a mapping takes several loads of its own, and Java has no prefetch instruction. Reading by
 raw address would avoid the checks, but would crash the process where a read after an unmapping now fails safely.
