@@ -14,12 +14,14 @@ import almanac.format.TableView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -37,6 +39,7 @@ public final class Copies {
     private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
     private static final long STALE_MILLIS = 5000;
     private static final long BARRIER_MILLIS = 1000;
+    private static final int MAX_FLOORS = 20_000;
     private static final int LOADS_AT_ONCE = 256;
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
@@ -47,6 +50,9 @@ public final class Copies {
     private final OpenFiles openFiles;
     private final Permits firstLoads;
     private final Map<TableName, Copy> copies = new ConcurrentHashMap<>();
+    /** For tables without a copy here, the newest version that this node has answered with. The oldest entry goes first. */
+    private final SequencedMap<TableName, Long> floors = new LinkedHashMap<>();
+
     private final Set<Copy> behind = new LinkedHashSet<>();
     private final NavigableSet<TableName> failedReads =
             new ConcurrentSkipListSet<>(Comparator.comparing(TableName::toString));
@@ -108,6 +114,24 @@ public final class Copies {
     void reportDamage(Copy copy, TableView view) {
         if (view.equals(copy.view)) {
             failedReads.add(copy.name);
+        }
+    }
+
+    /** The version below which this node shouldn't answer, since it has given that one from another copy or a former one. */
+    long floor(TableName name) {
+        Copy copy = copies.get(name);
+        return copy != null ? copy.relayedVersion : floors.getOrDefault(name, 0L);
+    }
+
+    void noteAnswered(TableName name, long version) {
+        Copy copy = copies.get(name);
+        if (copy != null) {
+            copy.relayedVersion = Math.max(copy.relayedVersion, version);
+            return;
+        }
+        floors.putLast(name, Math.max(floor(name), version));
+        if (floors.size() > MAX_FLOORS) {
+            floors.pollFirstEntry();
         }
     }
 
@@ -181,7 +205,7 @@ public final class Copies {
     /** Notes what the copy should be at, and returns it unless somebody is already taking it there. */
     private @Nullable Copy fallBehind(TableName name, boolean holds) {
         Versioned<Pointer> wanted = holds ? existing(name) : null;
-        Copy copy = wanted == null ? copies.get(name) : copies.computeIfAbsent(name, Copy::new);
+        Copy copy = wanted == null ? copies.get(name) : copies.computeIfAbsent(name, this::newCopy);
         if (copy == null) {
             return null;
         }
@@ -207,10 +231,18 @@ public final class Copies {
         return pointer.value() != null && pointer.get().exists() ? pointer : null;
     }
 
+    private Copy newCopy(TableName name) {
+        Copy copy = new Copy(name);
+        copy.relayedVersion = floors.getOrDefault(name, 0L);
+        return copy;
+    }
+
     private void catchUp(Copy copy) {
         for (Versioned<Pointer> target = copy.wanted; ; target = copy.wanted) {
             if (target == null) {
+                TableView last = copy.view;
                 copies.remove(copy.name);
+                noteAnswered(copy.name, Math.max(copy.relayedVersion, last == null ? 0 : last.version()));
                 unload(copy);
                 break;
             }

@@ -108,10 +108,10 @@ public final class Lookups {
     public Answer lookup(Lookup lookup) {
         rates.chargeKeys(lookup.table().tenant(), lookup.keys().count());
         return bounded(lookup, () -> {
-            Copy copy = copies == null ? null : copies.get(lookup.table());
-            if (copy != null && copy.relayedVersion > lookup.minVersion()) {
+            long floor = copies == null ? 0 : copies.floor(lookup.table());
+            if (floor > lookup.minVersion()) {
                 try {
-                    return fromAnyCopy(new Lookup(lookup.table(), lookup.keys(), copy.relayedVersion, 0));
+                    return fromAnyCopy(new Lookup(lookup.table(), lookup.keys(), floor, 0));
                 } catch (AlmanacException e) {
                     // With the copy that gave that version out of reach, an older answer is better than none.
                     if (e.code() != ErrorCode.VERSION_NOT_REACHED && e.code() != ErrorCode.UNAVAILABLE) {
@@ -151,9 +151,8 @@ public final class Lookups {
     private Answer relay(String holder, Lookup lookup, long waitMillis) {
         Lookup relayed = new Lookup(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis);
         Answer answer = node.members().call(holder, relayed, waitMillis + 1000);
-        Copy copy = copies == null ? null : copies.get(lookup.table());
-        if (copy != null) {
-            copy.relayedVersion = Math.max(copy.relayedVersion, answer.version());
+        if (copies != null) {
+            copies.noteAnswered(lookup.table(), answer.version());
         }
         return answer;
     }

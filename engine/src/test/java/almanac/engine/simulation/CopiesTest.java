@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Role;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
@@ -139,6 +142,35 @@ class CopiesTest {
             downloads.release();
             scene.outside.sleep(500);
             assertThat(version.getAsLong()).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void nodeThatGivesUpItsCopyAnswersNoOlderThanThatDid() {
+        Scene.large(scene -> {
+            Machine leaving = scene.cluster.machine("serve-1");
+            scene.replace("", file(4, "1"));
+            scene.cluster.with(Role.SERVE).forEach(scene::awaitCopy);
+            List<String> others = List.of("serve-2", "serve-3");
+            String favourite = others.get(Math.floorMod(leaving.id.hashCode(), others.size()));
+            scene.network.holdRequests(
+                    starting("get").and(message -> message.from().equals(favourite)));
+            scene.put("k0", "a=2");
+            scene.awaitCopy(leaving);
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                return catalog.swap(new Transaction()
+                        .replace(catalog.read(Placement.FAMILY, TABLE.toString()), new Placement(2, false, others)));
+            });
+            scene.cluster.within(1000, "the copy is gone", () -> Scene.copy(leaving, "k0") == null);
+
+            assertThat(Scene.copy(scene.cluster.machine(favourite), "k0").version())
+                    .isEqualTo(1);
+            Lookups.Lookup any = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);
+            assertThat(scene.outside
+                            .await(leaving.serve(engine -> engine.lookups().lookup(any)))
+                            .version())
+                    .isEqualTo(2);
         });
     }
 
