@@ -16,12 +16,12 @@ rules of one to five lines, spelled differently each time, which only reading fo
 | The upload limit was checked in four places with three messages, one of which said GB for GiB. One check couldn't be reached | `Limits.checkUpload` |
 | The committer and the recovery each had a cap on a pointer's fresh bytes | `Pointer.to` |
 | Whether a header has a schema's columns, three times | `Schema.hasColumns` |
-| Whether an upload is recorded, a table's open uploads, whether a node is draining: two to four times each | `Upload.isRecorded`, `Upload.of`, `Draining.includes` |
+| Whether a table exists, an upload is recorded or a node is draining, and a table's open uploads: two to four times each | `Node.hasTable`, `Upload.isRecorded`, `Upload.of`, `Draining.includes` |
 | A table's size, and an inline file's bytes | `Table.bytes`, `FileRef.inlineBytes` |
 | Whole writes and syncs, again in backups, copies and the pointer service | `Disk` |
-| Trusting a cluster's CA, and killing all its nodes | `Trust`, `LocalCluster.killAll` |
+| Trusting a cluster's CA, killing all its nodes, and deleting its folder | `Trust`, `LocalCluster.killAll`, `Folders` |
 | A fan-in parameter and `Run.rows`, used only by the compaction experiment | In the experiment |
-| Two methods without a caller, an overload of `MappedFiles.open` that the engine never used, and a token's salt that could be null | Gone |
+| Two methods without a caller, an overload of `MappedFiles.open` that the engine never used, a constructor of `Settings` for tests, and a token's salt that could be null | Gone |
 | `Footprint` also measured memory, and `Intake` also checked the disks | Moved to their one caller each |
 | No test called 23 of the client's upload options and reply fields | A test on a real cluster calls them, and found none wrong |
 
@@ -33,6 +33,7 @@ rules of one to five lines, spelled differently each time, which only reading fo
 - **The client's copies of the limits and of `TableName`.** It depends on no other module.
 - **Records and cells are decoded in several places** (`KeyedFile`, `MergeCursor`, the sorter, both reply writers). They are hot
   loops, and joining them would need timing.
+- **The failover and restart benchmarks begin alike,** and so do two fake stores in tests. Sharing them would save a few lines.
 - **`Disk` and `Threads` live in the store's package**, although other packages use them.
 - **Names that recur across packages**, such as `Run`, `Slice`, `Catalog` and `Placement`. Each is plain where it stands.
-- **`PeerNetwork`'s constructor without TLS and two counters** are there only for tests.
+- **`PeerNetwork`'s constructor without TLS and a few counters** are there only for tests.

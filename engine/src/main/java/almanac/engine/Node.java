@@ -84,6 +84,12 @@ public record Node(
         return catalog.read(Pointer.FAMILY, table.toString());
     }
 
+    /** Whether the table exists, as far as the mirror knows. */
+    public boolean hasTable(TableName table) {
+        Pointer pointer = pointer(table).value();
+        return pointer != null && pointer.exists();
+    }
+
     /** The table as the mirror has it. */
     public Table table(TableName table) {
         return snapshots.at(pointer(table).value());

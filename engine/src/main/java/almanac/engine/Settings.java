@@ -1,6 +1,5 @@
 package almanac.engine;
 
-import almanac.engine.catalog.Placement;
 import almanac.engine.quota.Limit;
 import java.util.Map;
 
@@ -23,27 +22,6 @@ public record Settings(
         Sizes sizes,
         Map<Limit, Long> tenantLimits,
         int defaultCopies) {
-
-    /** With the standard limits and copies. */
-    public Settings(
-            long seed,
-            long historyMillis,
-            long idempotencyMillis,
-            long uploadIdleMillis,
-            int pastUploads,
-            long cacheBytes,
-            Sizes sizes) {
-        this(
-                seed,
-                historyMillis,
-                idempotencyMillis,
-                uploadIdleMillis,
-                pastUploads,
-                cacheBytes,
-                sizes,
-                Map.of(),
-                Placement.DEFAULT.copies());
-    }
 
     /**
      * Thresholds that the simulation shrinks, so that tiny tables take the paths of large ones.

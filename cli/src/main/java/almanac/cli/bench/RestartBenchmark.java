@@ -1,5 +1,6 @@
 package almanac.cli.bench;
 
+import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.LocalCluster;
 import almanac.engine.Role;
 import almanac.server.config.NodeConfig;
@@ -36,7 +37,7 @@ final class RestartBenchmark extends UnderLoad {
         LocalCluster local = testbed.ownCluster();
         NodeConfig emptied = run.cluster.with(Role.SERVE).getFirst();
         local.kill(emptied.id());
-        Testbed.delete(run.cluster.folderOf(emptied).resolve("copies"));
+        Folders.delete(run.cluster.folderOf(emptied).resolve("copies"));
         Usage.Cpu before = run.usage.cpu();
         long startNanos = System.nanoTime();
         local.start(emptied.id());

@@ -1,5 +1,6 @@
 package almanac.cli.bench;
 
+import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.NodeFolder;
@@ -12,9 +13,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster and the folders of one run. What it made it removes again, on a signal too. */
@@ -95,14 +94,6 @@ final class Testbed implements AutoCloseable {
         return Benchmark.secondsSince(startNanos);
     }
 
-    static void delete(Path folder) throws IOException {
-        try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
-            }
-        }
-    }
-
     /** Prints the end of each log, since they are about to be removed. */
     void printLogs(PrintWriter out) throws IOException {
         if (own != null) {
@@ -132,7 +123,7 @@ final class Testbed implements AutoCloseable {
                 own.killAll();
             }
             for (Path folder : folders) {
-                delete(folder);
+                Folders.delete(folder);
             }
         } catch (IOException | InterruptedException e) {
             throw new BenchException("could not clean up; remove these by hand: " + folders, e);

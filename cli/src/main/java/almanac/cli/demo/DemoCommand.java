@@ -1,5 +1,6 @@
 package almanac.cli.demo;
 
+import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Ports;
@@ -9,10 +10,8 @@ import almanac.cli.terminal.Text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -70,11 +69,7 @@ public final class DemoCommand implements Callable<Integer> {
                 System.err.println("The cluster is stopped. Its logs are in " + dir);
                 return;
             }
-            try (Stream<Path> files = Files.walk(dir)) {
-                for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(file);
-                }
-            }
+            Folders.delete(dir);
         } catch (IOException | InterruptedException e) {
             System.err.println("almanac: could not clean up " + dir + ": " + e);
         }

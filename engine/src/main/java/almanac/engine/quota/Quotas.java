@@ -81,7 +81,7 @@ public final class Quotas {
 
     /** Throws if the table would be a new one, and one too many. */
     public void admitTable(TableName table) {
-        if (exists(table)) {
+        if (node.hasTable(table)) {
             return;
         }
         String tenant = table.tenant();
@@ -94,17 +94,12 @@ public final class Quotas {
         long count = tablesOf(tenant).count();
         if (limit - count < UNCOUNTED_PART) {
             node.catalog().sync();
-            if (!exists(table) && tablesOf(tenant).count() >= limits.of(tenant, Limit.TABLES)) {
+            if (!node.hasTable(table) && tablesOf(tenant).count() >= limits.of(tenant, Limit.TABLES)) {
                 throw past(tenant, Limit.TABLES, "Drop a table");
             }
         } else if (count > FEW_TABLES) {
             uncounted.put(tenant, new Uncounted(limit, (limit - count) / UNCOUNTED_PART));
         }
-    }
-
-    private boolean exists(TableName table) {
-        Pointer pointer = node.pointer(table).value();
-        return pointer != null && pointer.exists();
     }
 
     private Stream<Versioned<Pointer>> tablesOf(String tenant) {

@@ -11,7 +11,7 @@ import almanac.format.TableView;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One table on one serving node. Tasks write it; lookups on any thread read its two volatile fields. */
+/** One table on one serving node. Tasks write it; lookups on any thread read its volatile fields. */
 final class Copy {
     static final long CURRENT = Long.MAX_VALUE;
 

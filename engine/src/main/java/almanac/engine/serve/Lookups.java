@@ -6,7 +6,6 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
-import almanac.engine.catalog.Pointer;
 import almanac.engine.cluster.Call;
 import almanac.engine.quota.Rates;
 import almanac.engine.quota.Shares;
@@ -159,17 +158,12 @@ public final class Lookups {
 
     /** "No such table" is said only after a barrier. */
     private void requireTable(TableName table) {
-        if (!node.catalog().hasSynced() || !exists(table)) {
+        if (!node.catalog().hasSynced() || !node.hasTable(table)) {
             node.catalog().sync();
-            if (!exists(table)) {
+            if (!node.hasTable(table)) {
                 throw table.notFound();
             }
         }
-    }
-
-    private boolean exists(TableName table) {
-        Pointer pointer = node.pointer(table).value();
-        return pointer != null && pointer.exists();
     }
 
     /** This node first if its copy is loaded, and last if it is still loading. Otherwise each node has its favourite. */

@@ -10,6 +10,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Placement;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
 import almanac.engine.port.RowSorter;
@@ -75,7 +76,8 @@ final class Scene {
     }
 
     private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerFile, Consumer<Scene> script) {
-        Settings settings = new Settings(7, historyMillis, DAY_MILLIS, DAY_MILLIS, 3, 1 << 20, sizes);
+        Settings settings = new Settings(
+                7, historyMillis, DAY_MILLIS, DAY_MILLIS, 3, 1 << 20, sizes, Map.of(), Placement.DEFAULT.copies());
         World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerFile)));
     }
 

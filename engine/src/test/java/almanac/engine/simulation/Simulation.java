@@ -1,6 +1,7 @@
 package almanac.engine.simulation;
 
 import almanac.engine.Settings;
+import almanac.engine.catalog.Placement;
 import almanac.engine.task.Tasks;
 import java.util.Map;
 
@@ -40,7 +41,9 @@ final class Simulation {
                 dice.oneOf(4000, 15_000),
                 dice.oneOf(0, 1, 3),
                 dice.oneOf(2000, 1 << 20),
-                sizes);
+                sizes,
+                Map.of(),
+                Placement.DEFAULT.copies());
     }
 
     private void play() {
