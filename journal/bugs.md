@@ -13,6 +13,7 @@ where the bug first showed; any change to the engine shifts what a seed does, so
 | **422 for the same request.** One try of a broken file was refused unparsed, with its digest; its twin failed in parsing, had no digest, and so looked like another file | Seed 15475, once in about 17,000 | A file without a digest differs only from one that was accepted | `brokenFileThatIsSentTwiceIsNotTakenForAnotherRequest` |
 | **A dry run counted equal rows as changed** if the table was made while the file arrived, with its columns in another order | Seed 1199 | Cells are compared by name | `dryRunSeesNoChangeInColumnsThatOnlyStandInAnotherOrder` |
 | **A late call was logged as a bug** and answered with 500, when the cleaner had taken the file that it asked a copy to stage | Seed 7 | It is answered as unavailable | `callToStageAFileThatIsGoneIsNoInternalError` |
+| **A replace was answered 404 `upload_not_found`**, which reads as a refusal. Its builder had been paused until the upload's end had expired | Seed 306755, once in 10,000 | It is answered as unavailable | `uploadThatWasForgottenDuringAPauseIsNotRefused`, which replays that seed: three scripted scenes missed the moment |
 
 ## Known and left
 

@@ -22,3 +22,18 @@ every 30 s.
 
 The soak read disk and resident memory from the local machine, so it could not judge a cluster on other machines. Nodes now
 give both as metrics.
+
+## The second soak
+
+At 7c43cef, 25 of the 26 curves were level. The committer's heap went from 758 to 792 MB, where it had been 1,400, and the
+builder's from 429 to 426. The serving nodes still grew: heaps by 9%, and other memory by 11%, which is 53 MB a node.
+
+Their heaps grow with the tables. The soak adds 14 million edits to tables that are never replaced, and edits stay in runs until
+an upload. A serving node held 246,000 small files after four minutes (in an earlier run) and 566,000 after half an hour, each with
+about 400 bytes of objects around it. Tiers make that count logarithmic in a table's edits. The memory outside the heap is
+probably the collector's tables, which follow the heap; that was not measured.
+
+Merging all of a table's runs while they are under about 512 bytes should remove two runs a table, at some 200 bytes more a
+commit (reasoned). It was not built.
+
+The histogram paused that node for a second, and is the soak's worst window. A soak should be left alone.

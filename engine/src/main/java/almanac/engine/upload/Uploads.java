@@ -143,10 +143,22 @@ public final class Uploads {
                 case Outcome.Ended ended -> ended.state() == Upload.State.ABORTED ? interrupted(ended) : ended;
                 case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
                 // Fenced: whoever took the record may have been this very request, sent twice.
-                default -> interrupted(log.status(draft.table(), draft.id()).end());
+                default -> interrupted(rememberedEnd(draft));
             };
         } finally {
             node.claims().release(recordKey);
+        }
+    }
+
+    /** After a long pause the end may have expired. That leaves the outcome open, so it must not read as a refusal. */
+    private Outcome.@Nullable Ended rememberedEnd(Upload draft) {
+        try {
+            return log.status(draft.table(), draft.id()).end();
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.UPLOAD_NOT_FOUND) {
+                throw e;
+            }
+            return null;
         }
     }
 

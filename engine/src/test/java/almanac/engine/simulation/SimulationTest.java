@@ -1,6 +1,7 @@
 package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,12 @@ class SimulationTest {
                     .containsKeys(
                             "edit row_changed", "edit idempotency_key_reused", "edit unavailable", "answer stale");
         }
+    }
+
+    /** In this seed a builder is fenced, and then paused until its upload's end has expired. */
+    @Test
+    void uploadThatWasForgottenDuringAPauseIsNotRefused() {
+        assertThatNoException().isThrownBy(() -> Simulation.run(306_755, new TreeMap<>()));
     }
 
     @Test
