@@ -57,3 +57,11 @@ timer resumes whatever has drained (`FlowTest`). After that, 80 of 80 were whole
 **A relay could poison a pooled connection.** The checker once got 400 for a well-formed upload, just after the same node had relayed an
 early refusal. After the reply, a relay dropped the rest of the request but could still end it, which returns the connection to the pool
 while the builder awaits the body. A relay that is done now ends nothing. This was found by reading, and was not reproduced.
+
+## Found by the last check
+
+**An overwritten row was listed only as rebased.** A racing patch had kept a row whole although an upload removed it, so its other
+cells still counted as a file's. A later file brought the row back and changed those cells, while another patch raced it. The rows
+were right, but the reply didn't count that one as overwritten. Every cell of a row that the previous file lacks now counts as
+edited (`rowThatOnlyAnEditKeptCountsAsOverwrittenInAnyCell`). The simulation's model had shared the mistake, and now follows the
+black-box checker's.

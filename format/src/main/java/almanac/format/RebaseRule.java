@@ -57,7 +57,7 @@ public final class RebaseRule {
 
     /** Whether {@link #apply} looks at {@code old}. */
     public boolean needsOld(Entry now) {
-        return needsFresh(now) && !overwrite;
+        return needsFresh(now) && (!overwrite || now.version() > base);
     }
 
     public Result apply(Entry now, @Nullable List<String> old, @Nullable List<String> fresh) {
@@ -113,7 +113,9 @@ public final class RebaseRule {
             if (written > base) {
                 after.set(cell, before.get(cell));
             } else {
-                overwritten |= written > 0 && !after.get(cell).equals(before.get(cell));
+                // A row that the previous file lacks is there only through edits, whoever first wrote its cells.
+                boolean edited = written > 0 || (old == null && sources[cell] >= 0);
+                overwritten |= edited && !after.get(cell).equals(before.get(cell));
             }
         }
         String lost =

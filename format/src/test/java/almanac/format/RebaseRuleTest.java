@@ -95,6 +95,23 @@ class RebaseRuleTest {
                 .isEqualTo("b");
     }
 
+    @Example
+    void rowThatOnlyAnEditKeptCountsAsOverwrittenInAnyCell() {
+        Entry keptWhole = new Entry(1, 0, List.of(0L, 1L, 0L), List.of("from a file", "edited", "from a file"));
+        Entry patchedSince = keptWhole.patch(3, Map.of(1, "racing"));
+        for (boolean overwrite : List.of(false, true)) {
+            RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, 2, overwrite);
+            List<String> fresh = List.of("new", "new", "new");
+            assertThat(rule.needsOld(patchedSince)).isTrue();
+            assertThat(rule.apply(patchedSince, null, fresh).fate().overwritten())
+                    .isTrue();
+            assertThat(rule.apply(patchedSince, List.of("from a file", "", "from a file"), fresh)
+                            .fate()
+                            .overwritten())
+                    .isFalse();
+        }
+    }
+
     private static List<String> byDefault(List<String> old, List<String> fresh, List<String> now) {
         if (Objects.equals(old, fresh)) {
             return now;

@@ -109,7 +109,9 @@ final class Meeting {
         edits.forEach(edit -> patched.addAll(edit.row().keySet()));
         Map<String, String> after = new TreeMap<>(left);
         after.replaceAll((column, value) -> patched.contains(column) ? before.get(column) : value);
-        Set<String> written = now.edited().get(key).written().keySet();
+        Set<String> written = now.file().containsKey(key)
+                ? now.edited().get(key).written().keySet()
+                : now.rows().get(key).keySet();
         overwritten +=
                 written.stream().anyMatch(column -> !Objects.equals(before.get(column), after.get(column))) ? 1 : 0;
         checkColumns(key, patched::contains, _ -> true);
