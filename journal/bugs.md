@@ -65,3 +65,7 @@ cells still counted as a file's. A later file brought the row back and changed t
 were right, but the reply didn't count that one as overwritten. Every cell of a row that the previous file lacks now counts as
 edited (`rowThatOnlyAnEditKeptCountsAsOverwrittenInAnyCell`). The simulation's model had shared the mistake, and now follows the
 black-box checker's.
+
+**The Java client hung when it was called from every thread of the common pool**, which on 2 cores is one thread. `BackupTest`
+showed it in the first whole run on 2 cores. The JDK hands over replies in that pool, and a timed wait on a queue doesn't make the
+pool add a thread. The wait is now a managed block (`callsFromEveryThreadOfTheCommonPoolAreAnswered`).

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +52,7 @@ final class Exchange {
     Response run() {
         try {
             while (true) {
-                Attempt attempt = ended.poll(advance(System.nanoTime()), TimeUnit.NANOSECONDS);
+                Attempt attempt = nextEnded(advance(System.nanoTime()));
                 if (attempt != null && open.remove(attempt)) {
                     Response success = judge(attempt);
                     if (success != null) {
@@ -66,6 +67,27 @@ final class Exchange {
         } finally {
             open.forEach(attempt -> attempt.reply().cancel(true));
         }
+    }
+
+    /** The JDK hands over replies in the common pool, so a caller in that pool must tell it of the wait. */
+    private @Nullable Attempt nextEnded(long waitNanos) throws InterruptedException {
+        var wait = new ForkJoinPool.ManagedBlocker() {
+            @Nullable
+            Attempt attempt;
+
+            @Override
+            public boolean block() throws InterruptedException {
+                attempt = ended.poll(waitNanos, TimeUnit.NANOSECONDS);
+                return true;
+            }
+
+            @Override
+            public boolean isReleasable() {
+                return false;
+            }
+        };
+        ForkJoinPool.managedBlock(wait);
+        return wait.attempt;
     }
 
     /** Does what is due, and returns how long to wait for an attempt to end. */

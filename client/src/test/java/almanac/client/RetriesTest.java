@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Flow;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +54,24 @@ class RetriesTest {
         }
         return Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", options)
                 .table("acme/prices");
+    }
+
+    @Test
+    void callsFromEveryThreadOfTheCommonPoolAreAnswered() {
+        Table table = answering(PATIENT.withDeadline(Duration.ofSeconds(20)), SAVED);
+        int threads = ForkJoinPool.getCommonPoolParallelism();
+        AtomicInteger started = new AtomicInteger();
+        List<CompletableFuture<Commit>> calls = Stream.generate(() -> CompletableFuture.supplyAsync(() -> {
+                    // Spins, since a wait that the pool knows of would make it add a thread.
+                    for (started.incrementAndGet(); started.get() < threads; ) {
+                        Thread.onSpinWait();
+                    }
+                    return table.delete("a");
+                }))
+                .limit(threads)
+                .toList();
+
+        assertThat(calls).allSatisfy(call -> assertThat(call.join().version()).isEqualTo(7));
     }
 
     @Test

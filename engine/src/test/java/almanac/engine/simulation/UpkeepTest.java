@@ -181,6 +181,8 @@ class UpkeepTest {
             IntSupplier mostRuns = () -> Math.max(
                     scene.snapshot().edits().size(), scene.snapshot().outcomes().size());
             int runs = mostRuns.getAsInt();
+            int editRuns = scene.snapshot().edits().size();
+            int outcomeRuns = scene.snapshot().outcomes().size();
             // Neither impatience, nor the other committer, nor writes of another kind get past.
             for (int second = 0; second < 15; second++) {
                 scene.start(ask);
@@ -188,6 +190,8 @@ class UpkeepTest {
                 scene.outside.sleep(1000);
             }
             assertThat(mostRuns.getAsInt()).isEqualTo(runs).isEqualTo(49);
+            assertThat(scene.snapshot().edits()).hasSize(editRuns);
+            assertThat(scene.snapshot().outcomes()).hasSize(outcomeRuns);
             merges.release();
             assertThat(scene.send(ask)).isEqualTo(scene.ledger.now().version());
             scene.cluster.within(5000, "the runs are merged", () -> mostRuns.getAsInt() < 20);
