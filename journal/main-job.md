@@ -103,3 +103,10 @@ after the last byte, with no wrong answer. Its latencies missed the guards, most
 run on the loaded machine). A builder now has 16 writes on their way to the committers at once, and a write gives up its turn after
 20 ms, so that a slow table holds up no other. Then 10,000 uploads took 12.0 s within every guard, in one run with 20,000 tables.
 Edits were visible in 94 ms at p99 in the first 5 s, and in 32 ms after. The old code was not run beside it.
+
+## The last comparison
+
+Commit 2b43ac7 held every guard in all four of its runs, in 15.9 to 18.0 s; the baseline missed four guards in each, in 16.8 to
+30.8 s. [The docs](../docs/performance.md#the-main-job) have the three timed runs. A whole run takes 57 s longer than the
+baseline's, outside the timed part. The likely cause is the storm's limit of 16 writes at once: making 100,000 tables took 83 s in
+one soak, against 52 s in an earlier one.
