@@ -69,3 +69,6 @@ black-box checker's.
 **The Java client hung when it was called from every thread of the common pool**, which on 2 cores is one thread. `BackupTest`
 showed it in the first whole run on 2 cores. The JDK hands over replies in that pool, and a timed wait on a queue doesn't make the
 pool add a thread. The wait is now a managed block (`callsFromEveryThreadOfTheCommonPoolAreAnswered`).
+
+**A killed node's port was still taken** when `kill` had returned, in the same run (`upExplainsAPortInUse`). The wait was for the
+folder's lock, which a dying process seems to free before its sockets. It now covers the ports too.

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCluster {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PORTS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int HEALTH_TIMEOUT_MILLIS = 2000;
@@ -293,6 +294,13 @@ public final class LocalCluster {
             if (System.nanoTime() - deadlineNanos > 0) {
                 return false;
             }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        // A dying process lets go of its folder's lock before its ports. Past this wait, they are another program's.
+        long portsDeadlineNanos = System.nanoTime() + PORTS_TIMEOUT.toNanos();
+        while (node.host().equals(Ports.LOOPBACK)
+                && !Ports.areFree(node)
+                && System.nanoTime() - portsDeadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
         }
         return true;

@@ -121,6 +121,10 @@ public final class Ports {
                 .filter(Objects::nonNull);
     }
 
+    static boolean areFree(NodeConfig node) {
+        return of(node).allMatch(port -> whyUnusable(node.host(), port) == null);
+    }
+
     static void requireFree(NodeConfig node) {
         of(node).forEach(port -> {
             String cause = whyUnusable(node.host(), port);
