@@ -146,3 +146,6 @@ The second pass ran at load averages of 25 to 140 on 32 cores. An operator's com
 The 129 on one machine were 26 of damage to running nodes, 25 changes of nodes, 18 kills, 16 of the network, 12 restarts from an
 empty, old or damaged folder, 8 outages of a whole service, 7 pauses, 5 recoveries, 4 full disks, 3 backups, 3 rolling restarts
 and 2 clock jumps.
+
+Last, `bin/check-all` ran twice with seed 100, and made 58 faults each time. At b463fb2 one upload's list lacked an overwritten row
+([bugs.md](bugs.md#found-by-the-last-check)). At a97874b, after that fix, nothing was broken. Neither ran on separate machines.

@@ -28,3 +28,8 @@ merges, where they weren't chosen again. A failed merge now goes to the next bui
 
 4,000 edits/s would mean over a thousand merges a second, each a call, a read and a commit if a builder did them. So the
 committer merges up to 128 KiB itself, from its cache, into the pack that it is writing anyway.
+
+## At 30 times the hot table's rate
+
+With 9,000 edits/s on one table for a minute (`bench edits --hot --edits 9k`), the runs that waited for a builder were sampled every 2 s:
+none in 14 samples of 20, and at most 7. No edit was refused, and the guards held.
