@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit across tables. The files of all waiting tables go into one pack object; once that is saved, all their
- * swaps go out in one request. A pack leaves as soon as the last is saved, so packs follow each other evenly, and several swaps may be in flight.
+ * swaps go out in one request. A pack leaves as soon as the last is saved, so packs follow each other evenly, and
+ * several swaps may be in flight.
  */
 final class Packs {
     private static final int IN_FLIGHT = 6;
