@@ -85,7 +85,7 @@ final class FailoverBenchmark extends UnderLoad {
 
     @Override
     Dataset.Shape plan() {
-        require(cluster.running == null, "this kills nodes, so it needs a cluster of its own; leave out --cluster");
+        requireOwnCluster();
         require(
                 cluster.stores >= 3 && cluster.committers >= 2 && cluster.builders >= 2 && cluster.serving >= 2,
                 "each role needs a stand-in: at least 3 store nodes, and 2 of the others");

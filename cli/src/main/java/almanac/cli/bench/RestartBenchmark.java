@@ -22,7 +22,7 @@ final class RestartBenchmark extends UnderLoad {
 
     @Override
     Dataset.Shape plan() {
-        require(cluster.running == null, "this kills nodes, so it needs a cluster of its own; leave out --cluster");
+        requireOwnCluster();
         return super.plan();
     }
 

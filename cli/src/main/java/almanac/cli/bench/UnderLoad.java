@@ -36,6 +36,11 @@ abstract class UnderLoad extends Benchmark {
         return true;
     }
 
+    /** For a benchmark that kills nodes. */
+    final void requireOwnCluster() {
+        require(cluster.running == null, "this kills nodes, so it needs a cluster of its own; leave out --cluster");
+    }
+
     /** Makes whatever the work will send, before the traffic starts. */
     void prepare(Run run) throws IOException, InterruptedException {}
 
