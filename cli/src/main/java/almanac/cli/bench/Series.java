@@ -10,6 +10,7 @@ enum Series {
     ACKNOWLEDGED_OTHERS("edit acknowledged, others", Series.UNBOUNDED, Series.UNBOUNDED),
     VISIBLE_REPLACED("edit visible, replaced", 100, 2000),
     VISIBLE_OTHERS("edit visible, others", 100, 2000),
+    UPLOAD_ACKNOWLEDGED("small upload acknowledged", Series.UNBOUNDED, Series.UNBOUNDED),
     UPLOAD_LIVE("upload acknowledged to live", Series.UNBOUNDED, 1000),
     /** From due to sent. It is part of the lookups' and edits' times, and tells how much of them is not the cluster's. */
     LATENESS("generator's own lateness", 5, Series.UNBOUNDED);

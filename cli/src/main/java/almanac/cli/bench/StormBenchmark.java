@@ -58,7 +58,9 @@ final class StormBenchmark extends UnderLoad {
     void work(Run run, Timings timings, Report report) throws InterruptedException {
         long startNanos = System.nanoTime();
         Parallel.forEach(uploads, concurrency, table -> {
+            long sentNanos = System.nanoTime();
             long version = run.upload(table, files.get(table));
+            timings.recordSince(Series.UPLOAD_ACKNOWLEDGED, sentNanos);
             long acknowledgedNanos = System.nanoTime();
             run.awaitLive(table, version);
             timings.recordSince(Series.UPLOAD_LIVE, acknowledgedNanos);

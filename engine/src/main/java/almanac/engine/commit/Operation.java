@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import almanac.engine.port.PointerStore;
 import almanac.engine.upload.Rebased;
 import almanac.engine.upload.Replacement;
+import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.format.Run;
 import almanac.format.Schema;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** What a committer can be asked to do to a table. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Operation {
+    /** The bytes of uploaded rows that it brings for the pack. */
+    default long fileBytes() {
+        return switch (this) {
+            case OpenUpload(Upload _, SmallFile file)
+            when file != null -> file.built().inlineBytes();
+            case CommitUpload commit -> commit.replacement().inlineBytes();
+            default -> 0;
+        };
+    }
+
     /** All or nothing, in order. */
     record EditRows(Request request, List<Edit> edits) implements Operation {}
 
@@ -29,8 +40,8 @@ public sealed interface Operation {
     /** Only binds the request's key, for a write that is idempotent by itself. */
     record BindKey(Request request) implements Operation {}
 
-    /** Records an upload and its base. */
-    record OpenUpload(Upload upload) implements Operation {}
+    /** Records an upload and its base. With a file that can be committed as it is, commits that instead. */
+    record OpenUpload(Upload upload, @Nullable SmallFile file) implements Operation {}
 
     /**
      * Rebases the last few edits and swaps the base.

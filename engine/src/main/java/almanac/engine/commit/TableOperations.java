@@ -13,6 +13,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.upload.Rebased;
 import almanac.engine.upload.Rebaser;
 import almanac.engine.upload.Replacement;
+import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Address;
@@ -21,6 +22,7 @@ import almanac.format.Commit;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
 import almanac.format.Key;
+import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -53,7 +55,7 @@ final class TableOperations {
             case Operation.DropTable(Request request) -> once(request, () -> drop(request));
             case Operation.Configure configure -> once(configure.request(), () -> configure(configure));
             case Operation.BindKey(Request request) -> once(request, () -> new Outcome.Committed(table.version()));
-            case Operation.OpenUpload(Upload upload) -> open(upload);
+            case Operation.OpenUpload open -> open(open.upload(), open.file());
             case Operation.CommitUpload commit -> end(commit.upload(), commit.guards(), () -> commit(commit));
             case Operation.CloseUpload close -> end(close.upload(), List.of(close.guard()), close::end);
             case Operation.Compact compact -> compact(compact);
@@ -103,11 +105,11 @@ final class TableOperations {
         return new Outcome.Committed(table.version());
     }
 
-    private Outcome open(Upload asked) {
+    private Outcome open(Upload asked, @Nullable SmallFile file) {
         Request request = asked.request();
         if (asked.resumable()) {
             return once(request, () -> {
-                Upload upload = asked.from(table.version());
+                Upload upload = asked.from(table.version(), settings());
                 upload.checkOpening(table, history);
                 return record(upload);
             });
@@ -126,12 +128,36 @@ final class TableOperations {
         long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
                 : table.version();
-        Outcome.Opened opened = record(asked.from(base));
+        Upload upload = asked.from(base, settings());
+        Outcome.Ended ended = file == null ? null : commitAtOnce(upload, file);
+        if (ended != null) {
+            return remember(upload, ended);
+        }
+        Outcome.Opened opened = record(upload);
         draft.remember(ownKey, new Remembered(0, opened));
         if (asked.bindsKey() && earlier == null) {
             draft.remember(key, new Remembered(request.fingerprint(), new Outcome.Opened(asked.id(), base, false)));
         }
         return opened;
+    }
+
+    /** Null if the builder has more to do: to build the file again, to rebase many edits, or to refuse the upload. */
+    private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
+        Rebased rebased;
+        try {
+            upload.checkOpening(table, history);
+            if (!file.suits(upload, table)
+                    || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
+                return null;
+            }
+            rebased = new Rebaser(node, upload, file.built(), null).advance(table, Rebased.NOTHING);
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return null;
+        }
+        return replaceBase(upload, file.built(), rebased, file.digest());
     }
 
     private Outcome.Opened record(Upload upload) {
@@ -160,10 +186,15 @@ final class TableOperations {
             draft.remember(ownKey, new Remembered(0, upload.aborted()));
             return replay;
         }
-        Outcome.Ended ended = decide.get();
-        draft.remember(ownKey, new Remembered(0, ended));
+        return remember(upload, decide.get());
+    }
+
+    private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
+        draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(0, ended));
         if (upload.bindsKey() && Upload.bindsKey(ended)) {
-            draft.remember(key, new Remembered(upload.request().fingerprint(), ended));
+            draft.remember(
+                    draft.keyOf(upload.request()),
+                    new Remembered(upload.request().fingerprint(), ended));
         }
         return ended;
     }
@@ -180,6 +211,11 @@ final class TableOperations {
             }
             return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
         }
+        return replaceBase(upload, replacement, rebased, commit.digest());
+    }
+
+    private Outcome.Ended replaceBase(
+            Upload upload, Replacement replacement, Rebased rebased, @Nullable String digest) {
         draft.replace(
                 upload.isRestore() ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request().token(),
@@ -189,7 +225,7 @@ final class TableOperations {
                 rebased.editsOver(replacement));
         place();
         UploadResult result = UploadResult.of(upload, draft.table().version(), table, replacement, rebased, null);
-        return rebased.end(upload, Upload.State.COMMITTED, result, replacement, commit.digest());
+        return rebased.end(upload, Upload.State.COMMITTED, result, replacement, digest);
     }
 
     private Outcome compact(Operation.Compact compact) {
@@ -257,6 +293,12 @@ final class TableOperations {
         } else {
             draft.transaction().require(placement.unchanged());
         }
+    }
+
+    /** Makes the swap depend on them, since the mirror may be behind. */
+    private Placement settings() {
+        draft.transaction().require(placement().unchanged());
+        return node.placement(draft.name());
     }
 
     private Versioned<Placement> placement() {

@@ -8,7 +8,7 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
     private static final int CELL_BYTES = 100;
 
     static Waiting of(Write write, long nowMillis) {
-        long bytes = WRITE_BYTES;
+        long bytes = WRITE_BYTES + write.operation().fileBytes();
         if (write.operation() instanceof Operation.EditRows rows) {
             for (Edit edit : rows.edits()) {
                 bytes += CELL_BYTES + edit.key().length();

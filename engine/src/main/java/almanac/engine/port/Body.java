@@ -1,5 +1,8 @@
 package almanac.engine.port;
 
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The bytes of an uploaded file as they arrive. They come no faster than they are asked for. */
@@ -9,4 +12,17 @@ public interface Body {
      * with {@code AlmanacException} if the sender stalls or the connection is cut.
      */
     CompletableFuture<byte[]> next();
+
+    /**
+     * For a small file that is being sent without being asked for, a second way to read it, which leaves this one at its
+     * start. The future completes once the last byte is here, and so perhaps never.
+     */
+    default Optional<CompletableFuture<Body>> unasked() {
+        return Optional.empty();
+    }
+
+    static Body of(byte[] file) {
+        Iterator<byte[]> pieces = List.of(file).iterator();
+        return () -> CompletableFuture.completedFuture(pieces.hasNext() ? pieces.next() : new byte[0]);
+    }
 }

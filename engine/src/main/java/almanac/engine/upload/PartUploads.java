@@ -53,7 +53,7 @@ public final class PartUploads {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
                     "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
         }
-        return switch (log.writes().send(table, new Operation.OpenUpload(draft))) {
+        return switch (log.writes().send(table, new Operation.OpenUpload(draft, null))) {
             case Outcome.Opened opened -> opened;
             case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
             default -> throw Request.keyReused();

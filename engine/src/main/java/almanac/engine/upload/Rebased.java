@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param report the {@link Fate} of each row that is counted
  */
 public record Rebased(long through, List<Run> edits, List<Run> report, Counts counts) {
-    static final Rebased NOTHING = new Rebased(0, List.of(), List.of(), Counts.ZERO);
+    public static final Rebased NOTHING = new Rebased(0, List.of(), List.of(), Counts.ZERO);
 
     /** Rows, by {@link Fate}. */
     public record Counts(long rebased, long kept, long overwritten) {

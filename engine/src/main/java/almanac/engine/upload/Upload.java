@@ -7,6 +7,7 @@ import almanac.engine.Problem;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
@@ -100,10 +101,10 @@ public record Upload(
         return !resumable() && !options.dryRun();
     }
 
-    /** With its base: the declared one, or else the given one. */
-    public Upload from(long version) {
+    /** As it is opened, at that version and under those settings, where its options leave them a say. */
+    public Upload from(long version, Placement settings) {
         long chosen = Objects.requireNonNullElse(options.base(), version);
-        return new Upload(id, table, kind, request, options, overwrite, chosen, progress);
+        return new Upload(id, table, kind, request, options, options.overwrites(settings), chosen, progress);
     }
 
     Upload at(Progress next) {

@@ -41,6 +41,7 @@ public final class UploadLog {
     private final Node node;
     private final UploadWrites writes;
     private final Quotas quotas;
+    private final Barriers barriers;
     /** Files and parts on their way in, and uploads being built. */
     private final Shares slots = new Shares(MAX_RUNNING);
 
@@ -50,6 +51,7 @@ public final class UploadLog {
         this.node = node;
         this.writes = new UploadWrites(node, writes);
         this.quotas = quotas;
+        this.barriers = new Barriers(node);
     }
 
     public UploadStatus status(TableName table, long id) {
@@ -127,23 +129,21 @@ public final class UploadLog {
         return slots.holding(table.tenant(), 1, work);
     }
 
-    /** Refuses a file before it is read, if the disks or the tenant's quotas have no room at all. */
-    void checkRoom(TableName table) {
+    /** Refuses a file before it is read, if the disks or the tenant's quotas have no room at all. Returns the bytes left. */
+    long checkRoom(TableName table) {
         if (!node.store().hasRoomForUploads()) {
             throw ErrorCode.STORAGE_FULL.because("The disks are too full for uploads. Edits and lookups go on.");
         }
         quotas.admitTable(table);
-        quotas.roomFor(table);
+        return quotas.roomFor(table);
     }
 
+    /** The committer fills in the base, and whether it overwrites, as it opens the upload. */
     Upload draft(TableName table, Upload.Kind kind, Request request, UploadOptions options) {
-        // The table's default may have changed a moment ago, and decides whether edits are lost.
-        if (options.base() == null && options.overwriteEdits() == null) {
-            node.catalog().sync();
-        }
+        // The quotas must count an upload that ended a moment ago.
+        barriers.pass();
         Upload.Progress progress = new Upload.Progress(Upload.State.OPEN, node.id(), 0, 0, null);
-        boolean overwrite = options.overwrites(node.placement(table));
-        return new Upload(Ids.next(node.scheduler()), table, kind, request, options, overwrite, 0, progress);
+        return new Upload(Ids.next(node.scheduler()), table, kind, request, options, false, 0, progress);
     }
 
     /** The upload's record in the mirror. Another table's upload is as good as none. */

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
  *
+ * <p>A {@link SmallFile} is built first, and usually committed by the swap that would have opened its upload.
+ *
  * <p>Each swap requires the record's generation, so an attempt that was overtaken can't commit.
  */
 final class UploadWorkflow {

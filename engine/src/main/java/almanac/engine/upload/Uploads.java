@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Uploads and restores that begin and end within one request. */
@@ -40,19 +41,22 @@ public final class Uploads {
     private final UploadLog log;
     private final History history;
     private final RowSorter sorter;
+    private final SmallFiles smallFiles;
 
     public Uploads(Node node, UploadLog log, History history, RowSorter sorter) {
         this.node = node;
         this.log = log;
         this.history = history;
         this.sorter = sorter;
+        this.smallFiles = new SmallFiles(node, log, sorter);
     }
 
     public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, boolean gzip) {
         Request request = Request.of(caller, new Replace("replace", options));
         Upload draft = log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
         try (Intake intake = new Intake(node, sorter, body, options.dialect(gzip), 1)) {
-            Outcome.Ended end = attempt(draft, workflow -> {
+            Supplier<@Nullable SmallFile> small = () -> gzip ? null : smallFiles.build(draft, body);
+            Outcome.Ended end = attempt(draft, small, workflow -> {
                 try {
                     return buildAndCommit(workflow, intake);
                 } catch (AlmanacException e) {
@@ -105,7 +109,7 @@ public final class Uploads {
                         workflow.borrow(source.table()), List.of(source.claim().guard()));
             }
         };
-        return attempt(draft, work).orThrow();
+        return attempt(draft, () -> null, work).orThrow();
     }
 
     private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake) {
@@ -127,15 +131,16 @@ public final class Uploads {
     }
 
     /** Opens the upload and sees it to its end. Under a key that has an outcome, that is the end of an earlier upload. */
-    private Outcome.Ended attempt(Upload draft, Function<UploadWorkflow, Outcome> work) {
-        return log.inSlot(draft.table(), () -> openAndRun(draft, work));
+    private Outcome.Ended attempt(
+            Upload draft, Supplier<@Nullable SmallFile> small, Function<UploadWorkflow, Outcome> work) {
+        return log.inSlot(draft.table(), () -> openAndRun(draft, small.get(), work));
     }
 
-    private Outcome.Ended openAndRun(Upload draft, Function<UploadWorkflow, Outcome> work) {
+    private Outcome.Ended openAndRun(Upload draft, @Nullable SmallFile small, Function<UploadWorkflow, Outcome> work) {
         String recordKey = Upload.FAMILY.key(Ids.text(draft.id()));
         node.claims().hold(recordKey);
         try {
-            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft));
+            Outcome outcome = log.writes().send(draft.table(), new Operation.OpenUpload(draft, small));
             if (outcome instanceof Outcome.Opened opened && opened.upload() == draft.id()) {
                 outcome = log.run(openedRecord(draft), workflow -> endOf(workflow, work));
             }

@@ -10,6 +10,9 @@ import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
+import almanac.engine.commit.Outcome;
+import almanac.engine.commit.Remembered;
+import almanac.engine.commit.Request;
 import almanac.engine.port.PointerStore;
 import almanac.engine.upload.Upload;
 import almanac.engine.upload.UploadOptions;
@@ -18,7 +21,10 @@ import almanac.format.Cells;
 import almanac.format.Commit;
 import almanac.format.Decoder;
 import almanac.format.FileRef;
+import almanac.format.Key;
+import almanac.format.KeyedFile;
 import almanac.format.Layer;
+import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -162,6 +168,29 @@ final class Auditor {
         ask.openings.add(new Ask.Opening(upload.id(), upload.base(), upload.overwrite()));
     }
 
+    /** A small file's upload never has a record. Its base is in its outcome. */
+    private Upload openedByItsCommit(Table table) {
+        Commit commit = table.snapshot().commit();
+        Ask ask = asks.get(commit.tokens().getFirst());
+        Key key = Remembered.keyOfUpload(table.hash(), commit.upload());
+        Layer newest =
+                Run.layers(List.of(table.snapshot().outcomes().getLast())).getFirst();
+        byte[] saved = KeyedFile.of(cluster.objects.read(newest.files().files().getFirst()))
+                .get(key.hash(), key.bytes());
+        Outcome.Ended end = (Outcome.Ended)
+                Remembered.decode(new Value(newest.kind(), saved)).outcome();
+        UploadOptions options = ask.options();
+        return new Upload(
+                commit.upload(),
+                ask.table(),
+                Upload.Kind.ONE_REQUEST,
+                Request.of(ask.caller, options),
+                options,
+                options.base() != null || Objects.requireNonNullElse(options.overwriteEdits(), ask.ledger.overwrites),
+                end.base(),
+                null);
+    }
+
     private void moved(Ledger ledger, Pointer pointer) {
         Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
         Table table = new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
@@ -171,7 +200,11 @@ final class Auditor {
         retained.put(pointer.snapshot(), current.get(ledger.name));
         if (snapshot.version() != ledger.now().version()) {
             assertThat(snapshot.version()).isEqualTo(ledger.now().version() + 1);
-            snapshot.commit().tokens().forEach(token -> commit(asks.get(token), snapshot));
+            Commit commit = snapshot.commit();
+            if (commit.kind() == Commit.Kind.REPLACE && !opened.containsKey(commit.upload())) {
+                open(openedByItsCommit(table));
+            }
+            commit.tokens().forEach(token -> commit(asks.get(token), snapshot));
             checkSpelling(ledger, before == null ? null : before.table().base().schema(), table);
         } else if (before != null) {
             retained.remove(before.files().getFirst());

@@ -10,9 +10,11 @@ import almanac.format.Schema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** A file to upload. Its rows are by column name in lower case. If it is {@code ragged}, its last line is too long. */
@@ -58,7 +60,7 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) 
         Dice dice = sender.world.dice;
         int end = cut ? dice.below(bytes.length + 1) : bytes.length;
         int[] sent = {0};
-        return () -> sender.timer(dice.between(0, pauseMillis)).thenApply(_ -> {
+        Body pieces = () -> sender.timer(dice.between(0, pauseMillis)).thenApply(_ -> {
             if (cut && sent[0] == end) {
                 throw ErrorCode.REQUEST_TIMEOUT.because("The connection was cut.");
             }
@@ -66,5 +68,19 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) 
             sent[0] = Math.min(end, from + 1 + dice.below(bytes.length));
             return Arrays.copyOfRange(bytes, from, sent[0]);
         });
+        return new Body() {
+            @Override
+            public CompletableFuture<byte[]> next() {
+                return pieces.next();
+            }
+
+            @Override
+            public Optional<CompletableFuture<Body>> unasked() {
+                return Optional.of(
+                        cut
+                                ? new CompletableFuture<>()
+                                : sender.timer(dice.between(0, pauseMillis)).thenApply(_ -> Body.of(bytes)));
+            }
+        };
     }
 }

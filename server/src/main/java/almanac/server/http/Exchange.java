@@ -215,7 +215,7 @@ final class Exchange {
         return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes, 0, length));
     }
 
-    private boolean awaitsInvitation() {
+    boolean awaitsInvitation() {
         return !bodyInvited && "100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT));
     }
 }

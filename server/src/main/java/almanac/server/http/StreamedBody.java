@@ -8,6 +8,7 @@ import io.vertx.core.buffer.Buffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +28,18 @@ final class StreamedBody implements Body {
     private final Exchange exchange;
     private final Deque<byte[]> ready = new ArrayDeque<>();
     private final long timer;
+    private final @Nullable CompletableFuture<Body> whole;
     private long bytesToCome;
     private int pieceBytes = FIRST_PIECE_BYTES;
     private byte[] piece = NOTHING;
     private int filled;
+    private boolean asked;
     private boolean ended;
     private @Nullable AlmanacException failure;
     private @Nullable CompletableFuture<byte[]> reader;
     private long waitedMillis;
 
-    /** Nothing is read, nor invited, until the engine first asks: by then the upload's base is recorded. */
+    /** Nothing is invited until the engine first asks for a piece: by then the upload's base is recorded. */
     StreamedBody(Exchange exchange) {
         this.exchange = exchange;
         bytesToCome = exchange.contentLength();
@@ -48,6 +51,8 @@ final class StreamedBody implements Body {
                 .handler(this::add)
                 .exceptionHandler(_ -> fail(cut()))
                 .endHandler(_ -> end());
+        boolean comesUnasked = bytesToCome > 0 && bytesToCome <= FIRST_PIECE_BYTES && !exchange.awaitsInvitation();
+        whole = comesUnasked ? new CompletableFuture<>() : null;
     }
 
     static AlmanacException cut() {
@@ -63,6 +68,7 @@ final class StreamedBody implements Body {
     public CompletableFuture<byte[]> next() {
         CompletableFuture<byte[]> next = new CompletableFuture<>();
         exchange.context.runOnContext(_ -> {
+            asked = true;
             reader = next;
             waitedMillis = 0;
             deliver();
@@ -72,6 +78,18 @@ final class StreamedBody implements Body {
             }
         });
         return next;
+    }
+
+    @Override
+    public Optional<CompletableFuture<Body>> unasked() {
+        if (whole != null) {
+            exchange.context.runOnContext(_ -> {
+                if (failure == null && !ended) {
+                    exchange.request.resume();
+                }
+            });
+        }
+        return Optional.ofNullable(whole);
     }
 
     private void add(Buffer chunk) {
@@ -101,6 +119,9 @@ final class StreamedBody implements Body {
         ended = true;
         takeWhatThereIs();
         piece = NOTHING;
+        if (whole != null && !asked && failure == null && bytesToCome == 0) {
+            whole.complete(Body.of(ready.element()));
+        }
         deliver();
     }
 
