@@ -6,6 +6,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.task.Tasks;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
@@ -77,7 +78,7 @@ public final class Census {
         List<FileRef> held = copy.files.keySet().stream()
                 .filter(file -> file.address() instanceof Address.Stored)
                 .toList();
-        held.forEach(openFiles::acquire);
+        held.forEach(file -> openFiles.acquire(file, MappedFiles.Route.STORE));
         try {
             List<OpenLayer> layers = view.layers();
             return ask.depth() == Depth.ROWS

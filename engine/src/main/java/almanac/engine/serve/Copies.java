@@ -282,7 +282,7 @@ public final class Copies {
 
     private boolean stage(Staging.Stage stage) {
         staged.add(stage);
-        node.await(openFiles.acquire(stage.file(), stage.source()));
+        node.await(openFiles.acquire(stage.file(), stage.route()));
         return true;
     }
 

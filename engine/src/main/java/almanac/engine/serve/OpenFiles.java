@@ -1,15 +1,18 @@
 package almanac.engine.serve;
 
 import almanac.engine.Node;
+import almanac.engine.TableName;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** The files that a serving node has at hand, each for as long as some view or staging uses it. */
 final class OpenFiles {
@@ -17,6 +20,9 @@ final class OpenFiles {
     private static final int MAP_MULTIPLE = 4;
 
     private static final int MAX_MAPS = 40_000;
+
+    /** Each that lacks the file costs a round trip, and each that has just frozen 2 s. */
+    private static final int MOST_NEIGHBOURS = 8;
 
     private static final class Open {
         final CompletableFuture<KeyedFile> file;
@@ -42,12 +48,7 @@ final class OpenFiles {
     }
 
     /** Each call is matched by one {@link #release}, even if the future fails. */
-    CompletableFuture<KeyedFile> acquire(FileRef file) {
-        return acquire(file, null);
-    }
-
-    /** The same, trying first a serving node that has the file. */
-    CompletableFuture<KeyedFile> acquire(FileRef file, @Nullable String source) {
+    CompletableFuture<KeyedFile> acquire(FileRef file, MappedFiles.Route route) {
         if (!(file.address() instanceof Address.Stored)) {
             return read(file);
         }
@@ -55,12 +56,49 @@ final class OpenFiles {
         if (entry == null || entry.file.isCompletedExceptionally()) {
             int users = entry == null ? 0 : entry.users;
             maps -= entry != null && entry.mapped ? 1 : 0;
-            entry = load(file, source);
+            entry = load(file, route);
             entry.users = users;
             open.put(file, entry);
         }
         entry.users++;
         return entry.file;
+    }
+
+    /**
+     * Acquires files of a table that staging didn't bring. Where it has many copies, its data files are sought on the
+     * other holders first, and in an order of this node's own, so that copies made together find files on each other.
+     */
+    void acquireAll(TableName table, List<FileRef> files, Map<FileRef, CompletableFuture<KeyedFile>> into) {
+        List<String> holders = files.stream().anyMatch(OpenFiles::isData)
+                ? node.placement(table).holders()
+                : List.of();
+        List<String> others = new ArrayList<>(holders);
+        others.removeIf(id -> id.equals(node.id()) || !node.members().isLive(id));
+        boolean many = holders.size() > Spread.FEW_COPIES;
+        if (many) {
+            Collections.rotate(files, files.size() * holders.indexOf(node.id()) / holders.size());
+        }
+        for (FileRef file : files) {
+            MappedFiles.Route route = many && isData(file) && !open.containsKey(file)
+                    ? new MappedFiles.Route(someOf(others), true)
+                    : MappedFiles.Route.STORE;
+            if (!into.containsKey(file)) {
+                into.put(file, acquire(file, route));
+            }
+        }
+    }
+
+    private List<String> someOf(List<String> nodes) {
+        List<String> left = new ArrayList<>(nodes);
+        List<String> chosen = new ArrayList<>();
+        while (!left.isEmpty() && chosen.size() < MOST_NEIGHBOURS) {
+            chosen.add(left.remove(Math.floorMod(node.scheduler().random(), left.size())));
+        }
+        return chosen;
+    }
+
+    private static boolean isData(FileRef file) {
+        return file.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.BASE;
     }
 
     /** Onto the heap, with nothing to release. Any thread may call this. */
@@ -85,12 +123,12 @@ final class OpenFiles {
         }
     }
 
-    private Open load(FileRef file, @Nullable String source) {
+    private Open load(FileRef file, MappedFiles.Route route) {
         if (file.length() < MAP_MULTIPLE * node.sizes().inlineBytes() || maps >= MAX_MAPS) {
             return new Open(read(file), false);
         }
         maps++;
-        return new Open(disk.open(file, source), true);
+        return new Open(disk.open(file, route), true);
     }
 
     private void close(FileRef file, Open entry) {

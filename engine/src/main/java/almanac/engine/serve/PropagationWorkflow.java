@@ -111,6 +111,7 @@ final class PropagationWorkflow {
 
     private Map<FileRef, KeyedFile> fetchAndVerify(List<Layer> layers) {
         Map<FileRef, KeyedFile> files = new HashMap<>();
+        List<FileRef> lacking = new ArrayList<>();
         try {
             for (Layer layer : layers) {
                 for (FileRef file : layer.files().files()) {
@@ -119,9 +120,12 @@ final class PropagationWorkflow {
                     if (held != null || bytes != null) {
                         files.put(file, held != null ? held : KeyedFile.of(requireNonNull(bytes)));
                     } else {
-                        fetches.computeIfAbsent(file, openFiles::acquire);
+                        lacking.add(file);
                     }
                 }
+            }
+            if (!lacking.isEmpty()) {
+                openFiles.acquireAll(copy.name, lacking, fetches);
             }
             fetches.forEach((file, fetch) -> files.put(file, node.await(fetch)));
             return files;

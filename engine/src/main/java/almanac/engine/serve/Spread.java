@@ -1,5 +1,6 @@
 package almanac.engine.serve;
 
+import almanac.engine.port.MappedFiles;
 import almanac.format.FileRef;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,11 +24,18 @@ final class Spread {
     /** The files that one node receives at once, and sends at once. */
     private static final int AT_ONCE = 3;
 
+    /** A node that lacks so many more files than most is left to receive, so that it neither waits nor is waited for. */
+    private static final int LAG_FILES = 6;
+
     /** Nobody waits for a fetch that is older than this, since its node may be stuck. */
     static final long PATIENCE_MILLIS = 3000;
 
     /** A null source is the store. */
-    record Fetch(String holder, Piece piece, @Nullable String source, long startMillis) {}
+    record Fetch(String holder, Piece piece, @Nullable String source, long startMillis) {
+        MappedFiles.Route route() {
+            return new MappedFiles.Route(source == null ? List.of() : List.of(source), piece.passedOn);
+        }
+    }
 
     static final class Piece {
         final FileRef file;
@@ -47,6 +55,7 @@ final class Spread {
         final List<Fetch> receiving = new ArrayList<>();
         final List<Fetch> sending = new ArrayList<>();
         int sentFiles;
+        boolean lagging;
         long progressMillis;
 
         Holder(String id) {
@@ -69,6 +78,7 @@ final class Spread {
     /** The fetches that can start now. Each must be {@link #ended} later. */
     List<Fetch> next(long nowMillis) {
         List<Fetch> started = new ArrayList<>();
+        markLagging();
         // Those that have sent least choose first, so that the work of passing on goes round.
         List<Holder> inTurn = new ArrayList<>(holders.values());
         inTurn.sort(Comparator.comparingInt(holder -> holder.sentFiles));
@@ -121,10 +131,12 @@ final class Spread {
     private @Nullable Fetch start(Holder holder, Piece piece, long nowMillis) {
         Optional<Holder> source = piece.arrivedAt.stream()
                 .filter(other -> piece.passedOn && isLive.test(other.id))
-                .min(Comparator.<Holder>comparingInt(other -> sending(other, nowMillis))
+                .min(Comparator.<Holder, Boolean>comparing(other -> other.lagging)
+                        .thenComparingInt(other -> sending(other, nowMillis))
                         .thenComparingInt(other -> other.sentFiles));
         if (source.isEmpty()) {
-            if (piece.passedOn && piece.fromStore != null && isAwaited(piece.fromStore, nowMillis)) {
+            boolean onItsWay = piece.fromStore != null && isAwaited(piece.fromStore, nowMillis);
+            if (piece.passedOn && (onItsWay || (holder.lagging && isWantedByAQuickerNode(piece)))) {
                 return null;
             }
             piece.fromStore = new Fetch(holder.id, piece, null, nowMillis);
@@ -136,6 +148,21 @@ final class Spread {
         source.get().sentFiles++;
         source.get().sending.add(new Fetch(holder.id, piece, source.get().id, nowMillis));
         return source.get().sending.getLast();
+    }
+
+    private void markLagging() {
+        int[] backlogs = holders.values().stream()
+                .filter(holder -> isLive.test(holder.id))
+                .mapToInt(holder -> holder.unasked.size())
+                .sorted()
+                .toArray();
+        int usual = backlogs.length == 0 ? 0 : backlogs[backlogs.length / 2];
+        holders.values().forEach(holder -> holder.lagging = holder.unasked.size() > usual + LAG_FILES);
+    }
+
+    private boolean isWantedByAQuickerNode(Piece piece) {
+        return holders.values().stream()
+                .anyMatch(other -> !other.lagging && isLive.test(other.id) && other.unasked.contains(piece));
     }
 
     private int sending(Holder source, long nowMillis) {

@@ -3,6 +3,7 @@ package almanac.engine.serve;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore;
 import almanac.engine.task.Signal;
 import almanac.format.Address;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Has a table's copies fetch large files before the swap that brings them in. It is only a prefetch: a copy that misses
@@ -26,14 +26,9 @@ public final class Staging {
 
     /**
      * Asks a serving node to fetch a file, and to keep it until the record that guards it is gone.
-     *
-     * @param source a serving node that has the file, or null for the store
      */
-    public record Stage(
-            TableName table,
-            PointerStore.Condition guard,
-            FileRef file,
-            @Nullable String source) implements Call<Boolean> {
+    public record Stage(TableName table, PointerStore.Condition guard, FileRef file, MappedFiles.Route route)
+            implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {
             return Boolean.class;
@@ -77,7 +72,7 @@ public final class Staging {
 
     private void dispatch() {
         for (Spread.Fetch fetch : spread.next(node.nowMillis())) {
-            Stage stage = new Stage(table, guard, fetch.piece().file, fetch.source());
+            Stage stage = new Stage(table, guard, fetch.piece().file, fetch.route());
             CompletableFuture<Boolean> reply = node.calls().send(fetch.holder(), stage, 3_600_000);
             node.scheduler().start("stage", () -> {
                 boolean arrived = node.await(reply.exceptionally(_ -> false));

@@ -21,6 +21,8 @@ class SpreadTest {
 
     private final Set<String> down = new HashSet<>();
     private final Set<String> stuck = new HashSet<>();
+    private final Set<String> slow = new HashSet<>();
+    private final Map<String, Integer> lastSteps = new HashMap<>();
     private final Spread spread = new Spread(node -> !down.contains(node));
     private final Map<String, Integer> sent = new HashMap<>();
     private final Map<String, Set<FileRef>> received = new HashMap<>();
@@ -51,18 +53,37 @@ class SpreadTest {
                 .allSatisfy((_, files) -> assertThat(files).hasSize(FILES));
     }
 
+    @Test
+    void slowNodeIsSparedFromSendingAndDelaysNoOther() {
+        slow.add("serve-0");
+        play(20);
+        assertThat(received)
+                .hasSize(20)
+                .allSatisfy((_, files) -> assertThat(files).hasSize(FILES));
+        assertThat(sent.get("serve-0")).isLessThan(FILES / 5);
+        lastSteps.remove("serve-0");
+        assertThat(lastSteps.values()).allMatch(step -> step < FILES + 6, lastSteps.toString());
+    }
+
     /** Returns how many steps it took. */
     private int play(int copies) {
         List<String> holders =
                 IntStream.range(0, copies).mapToObj(number -> "serve-" + number).toList();
+        List<Spread.Fetch> fetches = new ArrayList<>();
         int step = 0;
         for (; step < FILES || spread.isProgressingSince(step * STEP_MILLIS - 2 * Spread.PATIENCE_MILLIS); step++) {
             if (step < FILES) {
                 spread.add(new FileRef(new Address.Stored(Address.Kind.BASE, 1, step), 1000, 0, 1, 0), holders);
             }
-            List<Spread.Fetch> fetches = new ArrayList<>(spread.next(step * STEP_MILLIS));
+            fetches.addAll(spread.next(step * STEP_MILLIS));
             fetches.removeIf(fetch -> stuck.contains(fetch.holder()));
-            for (Spread.Fetch fetch : fetches) {
+            for (Spread.Fetch fetch : List.copyOf(fetches)) {
+                boolean isSlow = slow.contains(fetch.holder()) || slow.contains(fetch.source());
+                if (isSlow && step * STEP_MILLIS < fetch.startMillis() + 5 * STEP_MILLIS) {
+                    continue;
+                }
+                fetches.remove(fetch);
+                lastSteps.put(fetch.holder(), step);
                 FileRef file = fetch.piece().file;
                 if (fetch.source() != null) {
                     assertThat(received.get(fetch.source())).contains(file);

@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** A serving node's local files, as one process sees them. The map of files outlasts the process. */
 final class FakeDisk implements MappedFiles {
@@ -49,7 +48,7 @@ final class FakeDisk implements MappedFiles {
     }
 
     @Override
-    public CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source) {
+    public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
         String name = nameOf(file);
         if (open.containsKey(name) || !opening.add(name)) {
             throw new AssertionError(name + " is opened again before its release");

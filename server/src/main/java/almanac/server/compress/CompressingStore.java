@@ -64,6 +64,10 @@ public final class CompressingStore implements ClosableObjectStore {
         return cluster.settings().containsKey(SETTING) ? cluster.isOn(SETTING) : remoteStore || cluster.spansHosts();
     }
 
+    public boolean compresses() {
+        return compresses;
+    }
+
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
         if (!compresses || !name.startsWith(DATA_FILES) || content.length < LEAST_FILE_BYTES) {
@@ -103,6 +107,14 @@ public final class CompressingStore implements ClosableObjectStore {
             return store.stream(name, length, sink);
         }
         ObjectRules.checkRange(name, 0, length);
+        return streamAsStored(name, length, new Unpacker((int) length, sink));
+    }
+
+    /** Streams an object of that plain length without unpacking it. */
+    public CompletableFuture<Void> streamAsStored(String name, long length, Sink sink) {
+        if (!name.startsWith(DATA_FILES)) {
+            return store.stream(name, length, sink);
+        }
         return withTable(name, Lane.BULK, frames -> {
             if (frames.equals(Frames.NONE)) {
                 return store.stream(name, length, sink);
@@ -110,7 +122,7 @@ public final class CompressingStore implements ClosableObjectStore {
             if (length != frames.plainBytes()) {
                 throw ObjectRules.outside(name, 0, length);
             }
-            return store.stream(name, frames.offset(frames.blocks()), new Unpacker(frames, sink));
+            return store.stream(name, frames.offset(frames.blocks()), sink);
         });
     }
 

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  * frames
  * </pre>
  */
-final class Frames {
+public final class Frames {
     static final int HEADER_BYTES = 6;
     /** Larger blocks compress no better, and cost a small read more. */
     static final int BLOCK_BYTES = 32 << 10;
@@ -33,7 +33,7 @@ final class Frames {
     /** Stands for an object that isn't compressed. */
     static final Frames NONE = new Frames(0, new int[1]);
 
-    private static final byte MAGIC = 'Z';
+    static final byte MAGIC = 'Z';
     private static final byte FORMAT_VERSION = 1;
 
     private final int plainBytes;
@@ -46,7 +46,7 @@ final class Frames {
     }
 
     /** Returns {@code plain} itself unless an eighth of it can be saved. */
-    static byte[] compress(byte[] plain) {
+    public static byte[] compress(byte[] plain) {
         List<byte[]> frames = new ArrayList<>();
         byte[] frame = new byte[MAX_FRAME_BYTES];
         long end = prefixBytes(plain.length);
@@ -143,7 +143,7 @@ final class Frames {
         return new CorruptFileException("a compressed file is corrupt: " + cause.getMessage());
     }
 
-    private static int prefixBytes(int plainBytes) {
+    static int prefixBytes(int plainBytes) {
         return HEADER_BYTES + Integer.BYTES * (Math.ceilDiv(plainBytes, BLOCK_BYTES) + 1);
     }
 

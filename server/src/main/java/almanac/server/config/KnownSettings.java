@@ -21,6 +21,7 @@ final class KnownSettings {
             number("cache_megabytes", 1, 1 << 20),
             number("default_copies", 1, 1000),
             number("bulk_window_kib", 0, 1 << 20),
+            number("delete_mib_per_second", 0, 1 << 20),
             number("build_threads", 1, 1024),
             number("event_loops", 1, 256),
             number("pointer_election_millis", 10, 60_000),

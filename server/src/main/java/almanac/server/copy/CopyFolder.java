@@ -1,5 +1,7 @@
 package almanac.server.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.MappedFiles;
@@ -10,22 +12,26 @@ import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
-import almanac.server.store.Disk;
+import almanac.server.compress.CompressingStore;
+import almanac.server.compress.Frames;
+import almanac.server.compress.Unpacker;
 import almanac.server.store.Neighbours;
 import almanac.server.store.ObjectRules;
+import almanac.server.store.Threads;
+import almanac.server.store.Trash;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -52,69 +58,74 @@ public final class CopyFolder implements MappedFiles {
         void into(ObjectStore.Sink sink) throws IOException;
     }
 
+    /** @param packs whether to compress the file for a neighbour; false if that is known to be of no use */
+    private record Mapping(Arena arena, boolean packs) {}
+
     private final Path folder;
-    private final FileStore disk;
-    private final long reserveBytes;
-    private final ObjectStore store;
+    private final CopyDisk disk;
+    private final PackedFiles packed;
+    private final CompressingStore store;
     private final Neighbours neighbours;
     private final FairQueue downloads;
+    private final ExecutorService opener = Threads.pool("copy-offer", 1);
+    private final ExecutorService packer = Threads.pool("copy-pack", 1);
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
-    private final Map<FileRef, Arena> mapped = new ConcurrentHashMap<>();
-    /** The files that are open or being opened. Guards their deletion. */
-    private final Set<Path> inUse = new HashSet<>();
+    private final Map<Path, Mapping> mapped = new ConcurrentHashMap<>();
+    /** For each file, how many loads and mappings are using it. Guards their deletion. */
+    private final Map<Path, Integer> users = new HashMap<>();
 
     private long nextUnmapNanos = System.nanoTime();
 
-    public CopyFolder(Path folder, ObjectStore store, Neighbours neighbours, int threads) throws IOException {
+    public CopyFolder(
+            Path folder, CompressingStore store, Neighbours neighbours, int threads, long deletedBytesPerSecond)
+            throws IOException {
         this(
                 folder,
                 store,
                 neighbours,
                 threads,
-                Math.min(
-                        MAX_RESERVE_BYTES,
-                        Files.getFileStore(Files.createDirectories(folder)).getTotalSpace() / 64));
+                new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond)));
     }
 
-    CopyFolder(Path folder, ObjectStore store, Neighbours neighbours, int threads, long reserveBytes)
-            throws IOException {
+    CopyFolder(Path folder, CompressingStore store, Neighbours neighbours, int threads, CopyDisk disk) {
         this.folder = folder;
-        this.disk = Files.getFileStore(folder);
-        this.reserveBytes = reserveBytes;
+        this.disk = disk;
+        this.packed = new PackedFiles(folder, disk);
         this.store = store;
         this.neighbours = neighbours;
         this.downloads = new FairQueue("copy-download-", threads);
+        upkeep.scheduleWithFixedDelay(packed::dropOld, 1, 1, TimeUnit.SECONDS);
+    }
+
+    private static long reserveBytes(Path folder) throws IOException {
+        return Math.min(
+                MAX_RESERVE_BYTES,
+                Files.getFileStore(Files.createDirectories(folder)).getTotalSpace() / 64);
     }
 
     @Override
-    public CompletableFuture<KeyedFile> open(FileRef file, @Nullable String source) {
+    public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
         Path path = pathOf(file);
-        synchronized (inUse) {
-            inUse.add(path);
+        synchronized (users) {
+            users.merge(path, 1, Integer::sum);
         }
         return CompletableFuture.supplyAsync(
-                () -> load(file, path, source), downloads.of(address(file).owner()));
+                () -> load(file, path, route), downloads.of(address(file).owner()));
     }
 
     @Override
     public void release(FileRef file) {
         Path path = pathOf(file);
-        synchronized (inUse) {
-            inUse.remove(path);
-        }
-        Arena closing = mapped.remove(file);
+        Mapping closing = requireNonNull(mapped.remove(path));
         long now = System.nanoTime();
         nextUnmapNanos = Math.max(
                 nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(UNMAP_PAUSE_MILLIS),
                 now + TimeUnit.MILLISECONDS.toNanos(UNMAP_DELAY_MILLIS));
         upkeep.schedule(
                 () -> {
-                    // Deleted first, so that the disk's work is done by the unmapping and not under the lock.
-                    deleteIfUnused(path);
-                    if (closing != null) {
-                        closing.close();
-                    }
+                    closing.arena().close();
+                    leave(path);
                 },
                 nextUnmapNanos - now,
                 TimeUnit.NANOSECONDS);
@@ -124,14 +135,47 @@ public final class CopyFolder implements MappedFiles {
     public void deleteLeftovers() {
         upkeep.execute(() -> {
             try (Stream<Path> files = Files.list(folder)) {
-                files.forEach(this::deleteIfUnused);
+                files.filter(path -> !Trash.holds(path) && !packed.holds(path)).forEach(this::discardIfUnused);
             } catch (IOException e) {
                 LOG.warn("Old copies in {} can't be listed", folder, e);
             }
         });
     }
 
-    private KeyedFile load(FileRef file, Path path, @Nullable String source) {
+    /** Opens a file for another serving node, compressed where the store does that. Fails unless it is whole here. */
+    public CompletableFuture<FileChannel> offer(String name) {
+        return Threads.submit(opener, () -> openForNeighbour(name, false))
+                .thenCompose(file -> file != null
+                        ? CompletableFuture.completedFuture(file)
+                        : Threads.submit(packer, () -> requireNonNull(openForNeighbour(name, true))));
+    }
+
+    /** Null if it should be compressed first, and this thread may not. */
+    private @Nullable FileChannel openForNeighbour(String name, boolean mayPack) {
+        try {
+            Path path = pathOf(name);
+            Mapping mapping = mapped.get(path);
+            if (mapping == null) {
+                throw new MissingObjectException(name);
+            }
+            FileChannel file = packed.open(name);
+            if (file == null && mapping.packs()) {
+                if (!mayPack) {
+                    return null;
+                }
+                try (PackedFiles.Recording recording = packed.new Recording()) {
+                    recording.accept(0, ByteBuffer.wrap(Frames.compress(Files.readAllBytes(path))));
+                    mapped.replace(path, mapping, new Mapping(mapping.arena(), recording.keep(name)));
+                }
+                file = packed.open(name);
+            }
+            return file != null ? file : FileChannel.open(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private KeyedFile load(FileRef file, Path path, Route route) {
         try {
             if (Files.exists(path)) {
                 try {
@@ -142,22 +186,21 @@ public final class CopyFolder implements MappedFiles {
                 }
             }
             String name = ObjectNames.of(address(file));
-            if (source != null) {
+            for (String source : route.neighbours()) {
                 try {
-                    download(file, path, sink -> neighbours.stream(source, name, file.length(), sink));
-                    return map(file, path, file::verify);
+                    return download(file, path, route, sink -> neighbours.stream(source, name, file.length(), sink));
                 } catch (IOException | RuntimeException e) {
                     LOG.debug("{} didn't send a sound {}", source, name, e);
-                    Files.deleteIfExists(path);
+                    disk.discard(path);
                 }
             }
-            download(file, path, sink -> store.stream(name, file.length(), sink).join());
-            return map(file, path, file::verify);
+            return download(
+                    file,
+                    path,
+                    route,
+                    sink -> store.streamAsStored(name, file.length(), sink).join());
         } catch (IOException | RuntimeException e) {
-            synchronized (inUse) {
-                inUse.remove(path);
-            }
-            deleteIfUnused(path);
+            leave(path);
             Throwable cause = AlmanacException.unwrap(e);
             throw cause instanceof AlmanacException || cause instanceof MissingObjectException
                     ? (RuntimeException) cause
@@ -165,14 +208,21 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
-    /** The disk may be shared, so a base leaves room for edits and their runs, and a run for the pointer's log. */
-    private void download(FileRef file, Path path, Transfer transfer) throws IOException {
-        long keptBytes = address(file).kind() == Address.Kind.RUN ? reserveBytes / 4 : reserveBytes;
-        if (disk.getUsableSpace() - file.length() < keptBytes) {
-            throw new IOException("the disk is full; drop tables or add space");
-        }
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            transfer.into(Disk.into(channel));
+    private KeyedFile download(FileRef file, Path path, Route route, Transfer transfer) throws IOException {
+        try (PackedFiles.Recording recording = packed.new Recording()) {
+            try (CopyDisk.Draft draft =
+                    disk.create(path, file.length(), address(file).kind())) {
+                Unpacker unpacker = new Unpacker(file.length(), draft);
+                transfer.into((position, piece) -> {
+                    if (route.passedOn()) {
+                        recording.accept(position, piece);
+                    }
+                    unpacker.accept(position, piece);
+                });
+            }
+            KeyedFile keyed = map(file, path, file::verify);
+            recording.keep(ObjectNames.of(address(file)));
+            return keyed;
         }
     }
 
@@ -184,7 +234,8 @@ public final class CopyFolder implements MappedFiles {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             verify.accept(bytes);
             KeyedFile keyed = new KeyedFile(bytes);
-            mapped.put(file, arena);
+            mapped.put(
+                    path, new Mapping(arena, store.compresses() && address(file).kind() == Address.Kind.BASE));
             return keyed;
         } catch (IOException | RuntimeException e) {
             arena.close();
@@ -192,14 +243,17 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
-    private void deleteIfUnused(Path path) {
-        synchronized (inUse) {
-            try {
-                if (!inUse.contains(path)) {
-                    Files.deleteIfExists(path);
-                }
-            } catch (IOException e) {
-                LOG.warn("{} can't be deleted", path, e);
+    private void leave(Path path) {
+        synchronized (users) {
+            users.computeIfPresent(path, (_, count) -> count == 1 ? null : count - 1);
+            discardIfUnused(path);
+        }
+    }
+
+    private void discardIfUnused(Path path) {
+        synchronized (users) {
+            if (!users.containsKey(path)) {
+                disk.discard(path);
             }
         }
     }
@@ -212,8 +266,7 @@ public final class CopyFolder implements MappedFiles {
         return pathOf(ObjectNames.of(address(file)));
     }
 
-    /** Where an object's copy is, if this node has one. */
-    public Path pathOf(String name) {
+    private Path pathOf(String name) {
         return folder.resolve(ObjectRules.checkName(name).replace('/', '-'));
     }
 

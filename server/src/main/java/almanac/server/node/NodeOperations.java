@@ -12,7 +12,6 @@ import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,10 +82,7 @@ final class NodeOperations implements Operations {
             return true;
         }
         if (copies != null && path.startsWith(Neighbours.PATH) && network.isFromNode(request)) {
-            Future.succeededFuture(path.substring(Neighbours.PATH.length()))
-                    .compose(name ->
-                            request.response().sendFile(copies.pathOf(name).toString()))
-                    .onFailure(_ -> request.connection().close());
+            Neighbours.answer(request, copies::offer);
             return true;
         }
         return false;

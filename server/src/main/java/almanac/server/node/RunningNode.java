@@ -6,9 +6,9 @@ import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.Sha256;
 import almanac.engine.catalog.Placement;
-import almanac.engine.port.ObjectStore;
 import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Limit;
+import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
@@ -22,6 +22,7 @@ import almanac.server.s3.ObjectStores;
 import almanac.server.sort.ParallelRowSorter;
 import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
+import almanac.server.store.Trash;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ public final class RunningNode implements AutoCloseable {
                 self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network)) : null;
         StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
 
-        ObjectStore store = ObjectStores.open(cluster, network);
+        CompressingStore store = ObjectStores.open(cluster, network);
         HttpPeers peers = new HttpPeers(cluster, network, PeerNetwork.eventLoops(1));
         Node shared = Node.of(
                 self.id(),
@@ -88,7 +89,8 @@ public final class RunningNode implements AutoCloseable {
                         folder.resolve("copies"),
                         store,
                         Neighbours.overHttp(id -> roster.current().node(id), network),
-                        Math.clamp(Math.ceilDiv(cores / 4, servingHere), 2, 6))
+                        Math.clamp(Math.ceilDiv(cores / 4, servingHere), 2, 6),
+                        Trash.bytesPerSecond(cluster))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
         NodeStatus status = new NodeStatus(roster, self, engine, pointerService, storeService);

@@ -11,7 +11,7 @@ public final class ObjectStores {
     private ObjectStores() {}
 
     /** A bucket if any {@code s3_} setting is there, and otherwise the cluster's own store nodes. */
-    public static ClosableObjectStore open(ClusterConfig cluster, PeerNetwork network) {
+    public static CompressingStore open(ClusterConfig cluster, PeerNetwork network) {
         ClosableObjectStore store = usesS3(cluster)
                 ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()))
                 : new ReplicatedObjectStore(cluster, network);

@@ -41,7 +41,7 @@ final class Line {
     private static final int CHECK_MILLIS = 50;
 
     /** The status of a GET, with the body still to be read and closed. */
-    record Download(int status, IncomingBody body) {}
+    record Download(int status, int length, IncomingBody body) {}
 
     /** A call that is under way. It is given up, and its connection closed, once its patience runs out. */
     private static final class Call<T> {
@@ -136,7 +136,7 @@ final class Line {
                     return;
                 }
                 response.exceptionHandler(reportedByTheBody -> {});
-                if (!call.result.complete(new Download(response.statusCode(), body))) {
+                if (!call.result.complete(new Download(response.statusCode(), contentLength(response), body))) {
                     body.abort();
                 }
             });
@@ -213,9 +213,12 @@ final class Line {
 
     /** Vert.x's own {@code body()} grows its buffer by doubling, which makes several times the garbage. */
     private static Future<Buffer> body(HttpClientResponse response) {
-        int length = Integer.parseInt(Objects.requireNonNullElse(response.getHeader(HttpHeaders.CONTENT_LENGTH), "0"));
-        Buffer body = Buffer.buffer(Math.clamp(length, 0, 3 * Wire.MAX_READ_BYTES));
+        Buffer body = Buffer.buffer(Math.clamp(contentLength(response), 0, 3 * Wire.MAX_READ_BYTES));
         return response.handler(body::appendBuffer).end().map(body);
+    }
+
+    private static int contentLength(HttpClientResponse response) {
+        return Integer.parseInt(Objects.requireNonNullElse(response.getHeader(HttpHeaders.CONTENT_LENGTH), "0"));
     }
 
     private void giveUpOverdue() {

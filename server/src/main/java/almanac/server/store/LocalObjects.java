@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +38,7 @@ final class LocalObjects implements AutoCloseable {
     private final DiskSpace space;
     private final BulkSyncs bulkSyncs;
     private final LargeObjectFiles largeFiles;
+    private final Trash trash;
     private final SmallObjectLog promptLog;
     private final SmallObjectLog bulkLog;
 
@@ -58,6 +58,7 @@ final class LocalObjects implements AutoCloseable {
         space = new DiskSpace(folder, settings.capacityBytes());
         bulkSyncs = new BulkSyncs(settings);
         largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
+        trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond());
         int fileBytes = settings.logFileBytes();
         promptLog = new SmallObjectLog("store-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
         bulkLog =
@@ -161,6 +162,7 @@ final class LocalObjects implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        trash.close();
         promptLog.close();
         bulkLog.close();
         for (LogFile file : logFiles) {
@@ -179,7 +181,7 @@ final class LocalObjects implements AutoCloseable {
     private void free(Stored stored) {
         try {
             switch (stored) {
-                case Stored.InFile file -> Files.deleteIfExists(file.path());
+                case Stored.InFile file -> trash.add(file.path());
                 case Stored.InLog record -> {
                     if (!record.file().isDead()) {
                         record.file().markDeleted(record);

@@ -1,19 +1,46 @@
 package almanac.server.store;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Downloads the files that other serving nodes have, so that the store needn't send one to every copy. */
 public interface Neighbours {
-    /** On a serving node's HTTP port, followed by an object's name. The answer is the bare content. */
+    /** On a serving node's HTTP port, followed by an object's name. The answer is the file, perhaps compressed. */
     String PATH = "/internal/file/";
 
-    /** Blocks. Nothing has checked the bytes, and after any failure the caller turns to the store. */
-    void stream(String node, String name, int length, ObjectStore.Sink sink) throws IOException;
+    /** Blocks. Nothing has checked the bytes, and after any failure the caller turns elsewhere. */
+    void stream(String node, String name, int plainBytes, ObjectStore.Sink sink) throws IOException;
+
+    /** Answers a neighbour. The event loop only hands the open file to the kernel. */
+    static void answer(HttpServerRequest request, Function<String, CompletableFuture<FileChannel>> files) {
+        Future.fromCompletionStage(files.apply(request.path().substring(PATH.length())), Vertx.currentContext())
+                .onFailure(_ -> request.response()
+                        .setStatusCode(ErrorCode.NOT_FOUND.status())
+                        .end())
+                .onSuccess(file -> Future.succeededFuture(file)
+                        .compose(request.response()::sendFile)
+                        .onFailure(_ -> request.connection().close())
+                        .eventually(() -> close(file)));
+    }
+
+    private static Future<Void> close(FileChannel file) {
+        try {
+            file.close();
+            return Future.succeededFuture();
+        } catch (IOException e) {
+            return Future.failedFuture(e);
+        }
+    }
 
     static Neighbours overHttp(Function<String, NodeConfig> nodes, PeerNetwork network) {
         long silenceMillis = 2000;
@@ -22,12 +49,13 @@ public interface Neighbours {
                 ObjectStore.Lane.BULK,
                 network,
                 node -> node.url().getPort());
-        return (node, name, length, sink) -> {
+        return (node, name, plainBytes, sink) -> {
             Line.Download download = line.download(nodes.apply(node), PATH + name, millis -> millis > silenceMillis)
                     .join();
             try {
-                if (download.status() != 200) {
-                    throw new IOException(node + " answered " + download.status());
+                int length = download.length();
+                if (download.status() != 200 || length > plainBytes) {
+                    throw new IOException(node + " answered " + download.status() + " with " + length + " bytes");
                 }
                 ByteBuffer piece = SealedReader.PIECE.get();
                 for (int position = 0; position < length; position += piece.capacity()) {

@@ -13,7 +13,8 @@ record StoreSettings(
         int bulkSyncs,
         long scrubBytesPerSecond,
         long scrubPauseMillis,
-        long repairMillis) {
+        long repairMillis,
+        long deletedBytesPerSecond) {
 
     static StoreSettings of(ClusterConfig cluster) {
         // Store nodes on one host are taken to share a disk.
@@ -30,6 +31,8 @@ record StoreSettings(
                 (int) cluster.setting("store_bulk_syncs", Math.ceilDiv(2, neighbours)),
                 cluster.setting("store_scrub_mib_per_second", 16) << 20,
                 cluster.setting("store_scrub_pause_millis", 3_600_000),
-                cluster.setting("store_repair_millis", 1000));
+                cluster.setting("store_repair_millis", 1000),
+                // The trash isn't counted, so a node with a capacity has none.
+                cluster.settings().containsKey("store_capacity_bytes") ? 0 : Trash.bytesPerSecond(cluster));
     }
 }

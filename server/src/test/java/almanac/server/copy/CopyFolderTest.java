@@ -5,13 +5,17 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.KeyedFileWriter;
+import almanac.server.compress.CompressingStore;
 import almanac.server.store.Neighbours;
+import almanac.server.store.Trash;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +25,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,14 +43,14 @@ class CopyFolderTest {
     @Test
     void fileThatWasDamagedWhileOpenIsFetchedAgainWhenItIsNextOpened() throws IOException {
         CopyFolder copies = restarted();
-        KeyedFile open = copies.open(FILE, null).join();
+        KeyedFile open = copies.open(FILE, Route.STORE).join();
         try (FileChannel channel = FileChannel.open(onlyFile(), WRITE)) {
             channel.write(ByteBuffer.wrap(new byte[Long.BYTES]), open.layout().recordsOffset() - Long.BYTES);
         }
         assertThatThrownBy(() -> open.get(0, new byte[1])).isInstanceOf(CorruptFileException.class);
 
         copies.release(FILE);
-        assertThat(copies.open(FILE, null).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+        assertThat(copies.open(FILE, Route.STORE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
                 .isEqualTo(CONTENT);
     }
 
@@ -65,12 +68,12 @@ class CopyFolderTest {
 
     @Test
     void downloadLeavesTheReserveAloneButAFileThatIsThereNeedsNoRoom() throws IOException {
-        CopyFolder full = new CopyFolder(folder, new OneObject(), NOBODY, 1, Long.MAX_VALUE);
-        assertThatThrownBy(full.open(FILE, null)::join).hasMessageContaining("the disk is full");
+        CopyFolder full = copies(NOBODY, Long.MAX_VALUE / 2);
+        assertThatThrownBy(full.open(FILE, Route.STORE)::join).hasMessageContaining("the disk is full");
         assertThat(folder).isEmptyDirectory();
 
         restarted();
-        assertThat(full.open(FILE, null).join().bytes().toArray(ValueLayout.JAVA_BYTE))
+        assertThat(full.open(FILE, Route.STORE).join().bytes().toArray(ValueLayout.JAVA_BYTE))
                 .isEqualTo(CONTENT);
     }
 
@@ -78,54 +81,31 @@ class CopyFolderTest {
     void fileComesFromTheStoreWhenANeighbourIsDownOrSendsDamage() throws IOException {
         Neighbours damaged = (_, _, length, sink) -> sink.accept(0, ByteBuffer.allocate(length));
         for (Neighbours neighbours : List.of(NOBODY, damaged)) {
-            CopyFolder copies = new CopyFolder(folder, new OneObject(), neighbours, 1, 0);
-            assertThat(copies.open(FILE, "serve-2").join().bytes().toArray(ValueLayout.JAVA_BYTE))
+            CopyFolder copies = copies(neighbours, 0);
+            assertThat(copies.open(FILE, new Route(List.of("serve-2"), true))
+                            .join()
+                            .bytes()
+                            .toArray(ValueLayout.JAVA_BYTE))
                     .isEqualTo(CONTENT);
             Files.delete(onlyFile());
         }
     }
 
     private CopyFolder restarted() throws IOException {
-        new CopyFolder(folder, new OneObject(), NOBODY, 1, 0).open(FILE, null).join();
-        return new CopyFolder(folder, new OneObject(), NOBODY, 1, 0);
+        copies(NOBODY, 0).open(FILE, Route.STORE).join();
+        return copies(NOBODY, 0);
+    }
+
+    private CopyFolder copies(Neighbours neighbours, long reserveBytes) throws IOException {
+        CompressingStore store = new CompressingStore(new MemoryStore(), false);
+        store.put(ObjectNames.of((Address.Stored) FILE.address()), CONTENT, ObjectStore.Lane.BULK)
+                .join();
+        return new CopyFolder(folder, store, neighbours, 1, new CopyDisk(folder, reserveBytes, new Trash(folder, 0)));
     }
 
     private Path onlyFile() throws IOException {
         try (Stream<Path> files = Files.list(folder)) {
             return files.findFirst().orElseThrow();
-        }
-    }
-
-    private static final class OneObject implements ObjectStore {
-        @Override
-        public CompletableFuture<Void> stream(String name, long length, Sink sink) {
-            sink.accept(0, ByteBuffer.wrap(CONTENT));
-            return CompletableFuture.completedFuture(null);
-        }
-
-        @Override
-        public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public CompletableFuture<List<Listed>> list(String prefix, String after, int limit) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public CompletableFuture<Void> delete(List<String> names) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean hasRoomForUploads() {
-            return true;
         }
     }
 }

@@ -1,0 +1,75 @@
+package almanac.server.copy;
+
+import almanac.engine.port.ObjectStore;
+import almanac.format.Address;
+import almanac.server.store.Disk;
+import almanac.server.store.Trash;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes and removes the files in a serving node's folder, within the disk's reserve. */
+final class CopyDisk {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyDisk.class);
+
+    /** A file that is being written, perhaps over an old one. Closing it cuts off what is left of that. */
+    static final class Draft implements ObjectStore.Sink, AutoCloseable {
+        private final FileChannel channel;
+        private long end;
+
+        private Draft(FileChannel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public void accept(long position, ByteBuffer piece) {
+            end = position + piece.remaining();
+            Disk.into(channel).accept(position, piece);
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (channel) {
+                channel.truncate(end);
+            }
+        }
+    }
+
+    private final FileStore disk;
+    private final long reserveBytes;
+    private final Trash trash;
+
+    CopyDisk(Path folder, long reserveBytes, Trash trash) throws IOException {
+        this.disk = Files.getFileStore(folder);
+        this.reserveBytes = reserveBytes;
+        this.trash = trash;
+    }
+
+    /** The disk may be shared, so a base leaves room for edits and their runs, and a run for the pointer's log. */
+    Draft create(Path path, long expectedBytes, Address.Kind kind) throws IOException {
+        long wantedBytes = expectedBytes + (kind == Address.Kind.RUN ? reserveBytes / 4 : reserveBytes);
+        trash.makeRoom(wantedBytes);
+        if (disk.getUsableSpace() < wantedBytes) {
+            throw new IOException("the disk is full; drop tables or add space");
+        }
+        return new Draft(
+                trash.reuse(path, expectedBytes)
+                        ? FileChannel.open(path, StandardOpenOption.WRITE)
+                        : FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+    }
+
+    /** The file may be written over, so no mapping of it may be left. */
+    void discard(Path path) {
+        try {
+            trash.add(path);
+        } catch (IOException e) {
+            LOG.warn("{} can't be deleted", path, e);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package almanac.server.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import almanac.server.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The large files of one folder that are no longer needed. Deleting gigabytes at once can stall a whole virtual machine,
+ * so they go slowly, and meanwhile may be written over. With under a quarter of the disk free they go at once.
+ */
+public final class Trash implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
+    private static final String PREFIX = "trash_";
+    private static final long TICK_MILLIS = 250;
+    /** The pace rises so that any amount is gone in about this long. */
+    private static final long LONGEST_SECONDS = 1200;
+
+    private record Spare(long bytes, long number) {}
+
+    private final Path folder;
+    private final FileStore disk;
+    private final long leastBytesPerSecond;
+    private final long wantedFreeBytes;
+    private final NavigableSet<Spare> spares =
+            new TreeSet<>(Comparator.comparingLong(Spare::bytes).thenComparingLong(Spare::number));
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("trash").factory());
+    private long numbers;
+    private long heldBytes;
+    private long bytesPerSecond;
+    /** What may be deleted now. It goes below zero by up to a file. */
+    private long creditBytes;
+
+    /** At a pace of 0, files are deleted as they come. */
+    public Trash(Path folder, long bytesPerSecond) throws IOException {
+        this(folder, bytesPerSecond, Files.getFileStore(folder).getTotalSpace() / 4);
+    }
+
+    /** @param wantedFreeBytes with less free on the disk, files go at once */
+    public Trash(Path folder, long bytesPerSecond, long wantedFreeBytes) throws IOException {
+        this.folder = folder;
+        this.disk = Files.getFileStore(folder);
+        this.leastBytesPerSecond = bytesPerSecond;
+        this.wantedFreeBytes = wantedFreeBytes;
+        try (DirectoryStream<Path> left = Files.newDirectoryStream(folder, Trash::holds)) {
+            for (Path path : left) {
+                long number = Long.parseLong(path.getFileName().toString().substring(PREFIX.length()));
+                numbers = Math.max(numbers, number);
+                keep(new Spare(Files.size(path), number));
+            }
+        }
+        timer.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, MILLISECONDS);
+    }
+
+    public static long bytesPerSecond(ClusterConfig cluster) {
+        return cluster.setting("delete_mib_per_second", 8) << 20;
+    }
+
+    /** Whether a file in the folder is one of the trash's own. */
+    public static boolean holds(Path path) {
+        return path.getFileName().toString().matches(PREFIX + "\\d{1,18}");
+    }
+
+    /** Takes a file, if there is one. After a {@link #reuse}, whoever still has it open reads other bytes. */
+    public void add(Path file) throws IOException {
+        if (leastBytesPerSecond == 0 || !moveIn(file)) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    /** Moves a file of about that size to the path, if there is one, so that its pages and blocks are used again. */
+    public boolean reuse(Path target, long bytes) {
+        Spare spare = takeNear(bytes);
+        if (spare != null) {
+            try {
+                Files.move(pathOf(spare), target);
+                return true;
+            } catch (IOException e) {
+                LOG.debug("{} can't be used again", pathOf(spare), e);
+                delete(spare);
+            }
+        }
+        return false;
+    }
+
+    /** Deletes files until the disk has so much free, or none is left. */
+    public void makeRoom(long freeBytes) throws IOException {
+        while (!isEmpty() && disk.getUsableSpace() < freeBytes) {
+            delete(takeLargest());
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+    }
+
+    /** On a full disk even a new name may find no room. */
+    private synchronized boolean moveIn(Path file) {
+        try {
+            Spare spare = new Spare(Files.size(file), ++numbers);
+            Files.move(file, pathOf(spare));
+            keep(spare);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void tick() {
+        try {
+            makeRoom(leastBytesPerSecond == 0 ? Long.MAX_VALUE : wantedFreeBytes);
+        } catch (IOException e) {
+            LOG.debug("The free space of {} is unknown", folder, e);
+        }
+        earn();
+        for (Spare due = takeDue(); due != null; due = takeDue()) {
+            delete(due);
+        }
+    }
+
+    private synchronized void earn() {
+        bytesPerSecond = spares.isEmpty() ? 0 : Math.max(bytesPerSecond, heldBytes / LONGEST_SECONDS);
+        creditBytes = Math.min(0, creditBytes) + Math.max(leastBytesPerSecond, bytesPerSecond) * TICK_MILLIS / 1000;
+    }
+
+    private synchronized @Nullable Spare takeDue() {
+        Spare spare = creditBytes > 0 ? takeLargest() : null;
+        creditBytes -= spare == null ? 0 : spare.bytes();
+        return spare;
+    }
+
+    private synchronized @Nullable Spare takeLargest() {
+        return spares.isEmpty() ? null : take(spares.last());
+    }
+
+    /** Not one that is much larger, since cutting it would free its pages all at once. */
+    private synchronized @Nullable Spare takeNear(long bytes) {
+        return Stream.of(spares.floor(new Spare(bytes, 0)), spares.ceiling(new Spare(bytes, 0)))
+                .filter(spare -> spare != null && spare.bytes() <= bytes + bytes / 4)
+                .min(Comparator.comparingLong(spare -> Math.abs(spare.bytes() - bytes)))
+                .map(this::take)
+                .orElse(null);
+    }
+
+    private synchronized boolean isEmpty() {
+        return spares.isEmpty();
+    }
+
+    private synchronized void keep(Spare spare) {
+        spares.add(spare);
+        heldBytes += spare.bytes();
+    }
+
+    private synchronized Spare take(Spare spare) {
+        spares.remove(spare);
+        heldBytes -= spare.bytes();
+        return spare;
+    }
+
+    private void delete(@Nullable Spare spare) {
+        try {
+            if (spare != null) {
+                Files.deleteIfExists(pathOf(spare));
+            }
+        } catch (IOException e) {
+            LOG.warn("A file in {} can't be deleted until the next start", folder, e);
+        }
+    }
+
+    private Path pathOf(Spare spare) {
+        return folder.resolve(PREFIX + spare.number());
+    }
+}
