@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The large files of one folder that are no longer needed. Deleting gigabytes at once can stall a whole virtual machine,
- * so they go slowly, and meanwhile may be written over. With under a quarter of the disk free they go at once.
+ * so they go slowly, and meanwhile may be written over. When the disk is short of space they go at once.
  */
 public final class Trash implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Trash.class);
@@ -28,6 +28,9 @@ public final class Trash implements AutoCloseable {
     private static final long TICK_MILLIS = 250;
     /** The pace rises so that any amount is gone in about this long. */
     private static final long LONGEST_SECONDS = 1200;
+
+    /** More than a store node wants free for uploads, however large its disk. */
+    private static final long AMPLE_BYTES = 6L << 30;
 
     private record Spare(long bytes, long number) {}
 
@@ -47,7 +50,10 @@ public final class Trash implements AutoCloseable {
 
     /** At a pace of 0, files are deleted as they come. */
     public Trash(Path folder, long bytesPerSecond) throws IOException {
-        this(folder, bytesPerSecond, Files.getFileStore(folder).getTotalSpace() / 4);
+        this(
+                folder,
+                bytesPerSecond,
+                Math.min(AMPLE_BYTES, Files.getFileStore(folder).getTotalSpace() / 4));
     }
 
     /** @param wantedFreeBytes with less free on the disk, files go at once */
