@@ -20,6 +20,7 @@ final class Call {
     private final StringBuilder target;
     private final Map<String, String> headers = new HashMap<>();
     private BodyPublisher body = BodyPublishers.noBody();
+    private @Nullable TableName edited;
     private boolean lengthy;
     private boolean streamed;
 
@@ -91,6 +92,17 @@ final class Call {
     Call streamed() {
         streamed = true;
         return lengthy();
+    }
+
+    /** Marks an edit of a table's rows, which is best sent to the table's committer. */
+    Call editing(TableName table) {
+        edited = table;
+        return this;
+    }
+
+    @Nullable
+    TableName edited() {
+        return edited;
     }
 
     boolean isLengthy() {

@@ -112,7 +112,7 @@ final class Exchange {
             open.forEach(silent -> silent.node().suspect());
             patienceNanos *= 2;
         }
-        HttpNode node = transport.choose(tried);
+        HttpNode node = transport.choose(call, tried);
         Attempt attempt = new Attempt(node, now, transport.attempt(call, node));
         tried.add(node);
         open.add(attempt);

@@ -60,7 +60,7 @@ public final class Table {
     }
 
     public Commit put(String key, Map<String, String> row, WriteOptions options) {
-        return commit(options.applyTo(Call.write("PUT", rowPath(key)).json(row)));
+        return commit(options.applyTo(editCall("PUT", rowPath(key)).json(row)));
     }
 
     /** Sets only these columns. Refused with {@code row_not_found} if there is no such row. */
@@ -69,7 +69,7 @@ public final class Table {
     }
 
     public Commit patch(String key, Map<String, String> columns, WriteOptions options) {
-        return commit(options.applyTo(Call.write("PATCH", rowPath(key)).json(columns)));
+        return commit(options.applyTo(editCall("PATCH", rowPath(key)).json(columns)));
     }
 
     /** Commits even if there is no such row, so that it also holds against a running upload. */
@@ -78,7 +78,7 @@ public final class Table {
     }
 
     public Commit delete(String key, WriteOptions options) {
-        return commit(options.applyTo(Call.write("DELETE", rowPath(key))));
+        return commit(options.applyTo(editCall("DELETE", rowPath(key))));
     }
 
     /** Applies all of the edits, in order and in one version, or none. */
@@ -89,7 +89,7 @@ public final class Table {
     public Commit edit(List<Edit> edits, WriteOptions options) {
         Map<String, Object> body =
                 Map.of("edits", edits.stream().map(Edit::fields).toList());
-        return commit(options.applyTo(Call.write("POST", path + "/edits").json(body)));
+        return commit(options.applyTo(editCall("POST", path + "/edits").json(body)));
     }
 
     /** Replaces the table's rows with the file's in one request, and returns at the commit. */
@@ -221,6 +221,10 @@ public final class Table {
     private <T extends CopyReply> T read(T reply) {
         seen.saw(name, reply.version());
         return reply;
+    }
+
+    private Call editCall(String method, String target) {
+        return Call.write(method, target).editing(name);
     }
 
     private String rowPath(String key) {

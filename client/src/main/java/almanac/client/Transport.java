@@ -6,17 +6,22 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 
 /** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
 final class Transport {
+    private static final int MOST_COMMITTERS = 200_000;
+
     private final HttpClient http;
     private final List<HttpNode> nodes;
     private final ClientOptions options;
     private final String token;
+    private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -41,7 +46,25 @@ final class Transport {
 
     /** The reply to a call that succeeded. Any other end is an {@link AlmanacClientException}. */
     Response send(Call call) {
-        return new Exchange(this, call, options).run();
+        Response response = new Exchange(this, call, options).run();
+        TableName edited = call.edited();
+        if (edited != null) {
+            response.headers().firstValue("Almanac-Committer").ifPresent(url -> noteCommitter(edited, url));
+        }
+        return response;
+    }
+
+    /** Only a node that the user has named counts, so the token goes to no other. */
+    private void noteCommitter(TableName table, String url) {
+        if (committers.size() >= MOST_COMMITTERS) {
+            committers.clear();
+        }
+        committers.compute(
+                table,
+                (same, former) -> nodes.stream()
+                        .filter(node -> node.url().toString().equals(url))
+                        .findFirst()
+                        .orElse(null));
     }
 
     JsonNode json(Call call) {
@@ -50,6 +73,12 @@ final class Transport {
 
     CompletableFuture<HttpResponse<Response>> attempt(Call call, HttpNode node) {
         return http.sendAsync(call.to(node.url(), token), Response.reader(call.isStreamed()));
+    }
+
+    /** An edit goes first to its table's committer, if that is known. */
+    HttpNode choose(Call call, List<HttpNode> tried) {
+        HttpNode committer = call.edited() == null ? null : committers.get(call.edited());
+        return committer != null && tried.isEmpty() && !committer.isSuspect() ? committer : choose(tried);
     }
 
     /** The next node: one not yet tried if there is any, and among those one that is not suspect. */

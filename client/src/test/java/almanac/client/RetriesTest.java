@@ -24,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Flow;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,37 @@ class RetriesTest {
         }
         return Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", options)
                 .table("acme/prices");
+    }
+
+    @Test
+    void editsGoToTheCommitterThatAReplyNamedUntilItFails() {
+        AtomicReference<Answer> saved = new AtomicReference<>(SAVED);
+        FakeHttpNode committer =
+                new FakeHttpNode(request -> request.target().endsWith("/last") ? Answer.HANG_UP : saved.get());
+        nodes.addAll(
+                List.of(committer, new FakeHttpNode(request -> saved.get()), new FakeHttpNode(request -> saved.get())));
+        saved.set(SAVED.with("Almanac-Committer", committer.url().toString()));
+        Table table = Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", PATIENT)
+                .table("acme/prices");
+        table.delete("first");
+        committer.requests.clear();
+        for (int edit = 0; edit < 6; edit++) {
+            table.delete("a");
+        }
+        assertThat(committer.requests).hasSize(6);
+        assertThat(table.delete("last").version()).isEqualTo(7);
+    }
+
+    @Test
+    void committerThatTheUserDidNotNameGetsNoCalls() {
+        try (FakeHttpNode stranger = new FakeHttpNode(request -> SAVED)) {
+            Table table = answering(
+                    PATIENT, SAVED.with("Almanac-Committer", stranger.url().toString()));
+            table.delete("a");
+            table.delete("b");
+            assertThat(requests).hasSize(2);
+            assertThat(stranger.requests).isEmpty();
+        }
     }
 
     @Test

@@ -44,6 +44,9 @@ public final class Tables {
     public record Description(
             Table table, long rows, long oldestVersion, Placement settings, List<CopyVersion> copies) {}
 
+    /** The version that holds an edit, and the node that committed it. */
+    public record Edited(long version, String committer) {}
+
     public record Listed(String name, long version) {}
 
     /** {@code matches} is null if the copy couldn't be checked. */
@@ -81,7 +84,7 @@ public final class Tables {
     }
 
     /** Returns the version at which the edits were saved. */
-    public long edit(TableName name, Caller caller, List<Edit> edits) {
+    public Edited edit(TableName name, Caller caller, List<Edit> edits) {
         if (edits.isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A batch needs at least one edit.");
         }
@@ -94,7 +97,8 @@ public final class Tables {
         }
         rates.chargeEdits(name.tenant(), edits.size());
         Operation operation = new Operation.EditRows(Request.of(caller, new Content("edit", edits)), edits);
-        return inFlight.holding(name.tenant(), 1, () -> writes.commit(name, operation));
+        Writes.Decided decided = inFlight.holding(name.tenant(), 1, () -> writes.decide(name, operation));
+        return new Edited(decided.version(), decided.committer());
     }
 
     /** A null leaves that setting as it is. */

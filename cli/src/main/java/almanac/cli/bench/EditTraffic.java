@@ -6,9 +6,9 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's share of the edits: eight in ten are puts, one a delete and one a patch. Each is sent until it has an
@@ -20,11 +20,17 @@ final class EditTraffic {
 
     private record Edit(int table, int key, long row, long mask, long dueNanos) {}
 
+    private interface Nodes {
+        void send(Request request, @Nullable String firstUrl, Consumer<Reply> listener);
+    }
+
     private final Run run;
     private final Timings timings;
     private final RandomGenerator random;
     private final LongAdder inFlight;
-    private final BiConsumer<Request, Consumer<Reply>> committers;
+    private final Nodes committers;
+    /** For each table, the URL that its last reply named. Like the Java client, the next edit goes there. */
+    private final @Nullable String[] lastCommitters;
 
     // A lookup that waits for its version holds up those behind it, so the two kinds of table share no connection.
     private final Reader replacedProbes;
@@ -49,6 +55,7 @@ final class EditTraffic {
         committers = load.hedged
                 ? new HedgingNodes(loop, run.cluster.with(Role.COMMIT), run.credentials, run.model.findings)::send
                 : run.nodes(loop, Role.COMMIT, "edit")::send;
+        lastCommitters = new String[run.dataset.tableCount()];
         replacedProbes = run.reader(loop, load.protocol(), load.connections);
         otherProbes = run.reader(loop, load.protocol(), load.connections);
         nanosPerProbe = (long) (1e9 / probesPerSecond);
@@ -83,8 +90,9 @@ final class EditTraffic {
         Request request = request(edit);
         inFlight.increment();
         unacknowledged++;
-        committers.accept(request, reply -> {
+        committers.send(request, lastCommitters[edit.table()], reply -> {
             unacknowledged--;
+            lastCommitters[edit.table()] = reply.committer();
             if (reply.isSuccess()) {
                 committed(edit, request, reply.json().path("version").asLong(-1));
             } else if (reply.isOpen()) {
@@ -166,7 +174,7 @@ final class EditTraffic {
 
     private void repeat(Request request, long version) {
         inFlight.increment();
-        committers.accept(request, reply -> {
+        committers.send(request, null, reply -> {
             if (!reply.isSuccess() || reply.json().path("version").asLong(-1) != version) {
                 run.model.findings.violation(() -> "%s got version %d, and then under the same key %d %s"
                         .formatted(request, version, reply.status(), reply.text()));

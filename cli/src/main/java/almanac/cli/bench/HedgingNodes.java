@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests the way the Java client does by default. One that fails, or has no answer for half a second, is also
@@ -36,8 +37,9 @@ final class HedgingNodes {
     }
 
     /** The reply is open only if the request has kept failing for a minute. */
-    void send(Request request, Consumer<Reply> listener) {
-        new Exchange(request, listener).attempt(choose());
+    void send(Request request, @Nullable String firstUrl, Consumer<Reply> listener) {
+        HttpNode first = HttpNode.withUrl(nodes, firstUrl);
+        new Exchange(request, listener).attempt(first == null || suspects.contains(first) ? choose() : first);
     }
 
     /** The next node that is not suspect, or just the next. */

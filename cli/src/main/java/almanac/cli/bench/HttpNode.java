@@ -20,6 +20,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.FutureListener;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class HttpNode {
     private static final int MOST_WAITING = 100_000;
     private static final int MOST_REPLY_BYTES = 1 << 30;
 
+    final String url;
+
     private final EventLoop loop;
     private final String host;
     private final String authorization;
@@ -36,6 +39,7 @@ final class HttpNode {
 
     HttpNode(EventLoop loop, URI url, Credentials credentials, int mostConnections) {
         this.loop = loop;
+        this.url = url.toString();
         host = url.getAuthority();
         authorization = "Bearer " + credentials.token();
         InetSocketAddress address = new InetSocketAddress(url.getHost(), url.getPort());
@@ -51,6 +55,10 @@ final class HttpNode {
                 },
                 mostConnections,
                 MOST_WAITING);
+    }
+
+    static @Nullable HttpNode withUrl(List<HttpNode> nodes, @Nullable String url) {
+        return nodes.stream().filter(node -> node.url.equals(url)).findFirst().orElse(null);
     }
 
     /** Any thread may call it. The listener is told exactly once, on the loop. */
@@ -106,7 +114,10 @@ final class HttpNode {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-            Reply reply = new Reply(response.status().code(), ByteBufUtil.getBytes(response.content()));
+            Reply reply = new Reply(
+                    response.status().code(),
+                    ByteBufUtil.getBytes(response.content()),
+                    response.headers().get("Almanac-Committer"));
             end(context.channel(), reply, HttpUtil.isKeepAlive(response));
         }
 

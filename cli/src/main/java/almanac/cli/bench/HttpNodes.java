@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to some nodes in turn, and sends each again, unchanged, for as long as its outcome is open. */
 final class HttpNodes {
@@ -32,7 +33,13 @@ final class HttpNodes {
 
     /** Call it on the loop. The reply is open only if the request has kept failing for a minute. */
     void send(Request request, Consumer<Reply> listener) {
-        attempt(request, listener, System.nanoTime(), FIRST_PAUSE_MILLIS);
+        send(request, null, listener);
+    }
+
+    /** The same, first to the node with that URL if there is one. */
+    void send(Request request, @Nullable String firstUrl, Consumer<Reply> listener) {
+        HttpNode first = HttpNode.withUrl(nodes, firstUrl);
+        attempt(first != null ? first : next(), request, listener, System.nanoTime(), FIRST_PAUSE_MILLIS);
     }
 
     /** Blocks until the request has succeeded, or else throws. Don't call it on the loop. */
@@ -42,15 +49,19 @@ final class HttpNodes {
         return reply.join().requireSuccess(request);
     }
 
-    private void attempt(Request request, Consumer<Reply> listener, long startNanos, int pauseMillis) {
+    private HttpNode next() {
         turn = (turn + 1) % nodes.size();
-        nodes.get(turn).send(request, reply -> {
+        return nodes.get(turn);
+    }
+
+    private void attempt(HttpNode node, Request request, Consumer<Reply> listener, long startNanos, int pauseMillis) {
+        node.send(request, reply -> {
             long firstFailureNanos = pauseMillis == FIRST_PAUSE_MILLIS ? System.nanoTime() : startNanos;
             if (reply.isOpen() && System.nanoTime() - firstFailureNanos < PATIENCE_NANOS) {
                 findings.error(purpose + " " + reply.errorCode());
                 int nextPauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
                 loop.schedule(
-                        () -> attempt(request, listener, firstFailureNanos, nextPauseMillis),
+                        () -> attempt(next(), request, listener, firstFailureNanos, nextPauseMillis),
                         pauseMillis,
                         TimeUnit.MILLISECONDS);
             } else {

@@ -2,13 +2,17 @@ package almanac.cli.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
-/** An HTTP reply. Status 0 stands for none, and then the body gives the cause. */
-record Reply(int status, byte[] body) {
+/** An HTTP reply. Status 0 stands for none, and then the body gives the cause. An edit's names its committer's URL. */
+record Reply(int status, byte[] body, @Nullable String committer) {
+    Reply(int status, byte[] body) {
+        this(status, body, null);
+    }
 
     static Reply none(Object cause) {
         return new Reply(0, String.valueOf(cause).getBytes(UTF_8));

@@ -3,8 +3,10 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,22 @@ class EditsTest extends ApiContract {
         http.patch(table + "/rows/c", "{'price':'7'}").fails(404, "row_not_found");
         http.put(table + "/rows/a", "{'prize':'7'}").fails(400, "unknown_column");
         assertThat(rows()).containsExactly("a,,9", "b,Bean,8");
+    }
+
+    @Test
+    void replyNamesACommitterThatTakesTheNextEdit() {
+        URI named = URI.create(via("pointer-1").delete(table + "/rows/a").header("Almanac-Committer"));
+        assertThat(admin.get("/v1/status")
+                        .ok()
+                        .path("nodes")
+                        .valueStream()
+                        .filter(node -> node.path("url").asString().equals(named.toString())))
+                .singleElement()
+                .satisfies(node -> assertThat(node.path("roles").toString()).contains("commit"));
+        assertThat(new Http(named, http.token(), Map.of())
+                        .delete(table + "/rows/b")
+                        .version())
+                .isEqualTo(3);
     }
 
     @Test

@@ -213,7 +213,7 @@ public final class Catalog {
             byte[] value = change.value();
             if (value == null) {
                 remove(change.key());
-            } else if (holds(new PointerStore.Condition(change.key(), change.generation()))) {
+            } else if (changes.complete() && holds(new PointerStore.Condition(change.key(), change.generation()))) {
                 continue;
             } else if (records.put(change.key(), new Stored(change.generation(), value)) == null) {
                 keys.add(change.key());

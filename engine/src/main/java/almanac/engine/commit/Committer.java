@@ -22,12 +22,14 @@ public final class Committer {
     private final History history;
     private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
     private final Shares waitingBytes = new Shares(MAX_WAITING_BYTES);
+    private final FloodGate gate;
     private final AtomicInteger compactionDebt = new AtomicInteger();
 
     public Committer(Node node, History history) {
         this.node = node;
         this.history = history;
         this.packs = new Packs(node);
+        this.gate = new FloodGate(node::nowMillis, MAX_WAITING_BYTES, this::start);
     }
 
     public void start() {
@@ -51,14 +53,22 @@ public final class Committer {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
                     "Too many of this tenant's writes are waiting. Slow down and try again.");
         }
-        TableWriter writer = writers.computeIfAbsent(
-                write.table(),
-                table -> new TableWriter(node, packs, history, table, new Merges(node, table, compactionDebt)));
-        writer.add(waiting);
-        forgetIdleWriter();
+        if (waiting.isEdit()) {
+            gate.admit(waiting);
+        } else {
+            start(waiting);
+        }
         waitingBytes.take(tenant, waiting.bytes());
-        // Only the writer's task completes an outcome, so this callback may touch the shares.
+        // Only a task completes an outcome, so this callback may touch the shares.
         return waiting.outcome().whenComplete((_, _) -> waitingBytes.giveBack(tenant, waiting.bytes()));
+    }
+
+    private void start(Waiting waiting) {
+        writers.computeIfAbsent(
+                        waiting.write().table(),
+                        table -> new TableWriter(node, packs, history, table, new Merges(node, table, compactionDebt)))
+                .add(waiting);
+        forgetIdleWriter();
     }
 
     private void forgetIdleWriter() {

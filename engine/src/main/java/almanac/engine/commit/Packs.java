@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
+import almanac.engine.Role;
 import almanac.engine.catalog.Claims;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
@@ -29,6 +30,9 @@ final class Packs {
     private static final int IN_FLIGHT = 6;
     /** How long a pack waits for the one before it. A slow put, or a distant store, then holds up no other. */
     private static final long FOLLOW_MILLIS = 5;
+
+    /** Packs are a millisecond apart for each other committer, up to this: all share one log, which pays by the entry. */
+    private static final long LONGEST_GAP_MILLIS = 20;
 
     private static final int PACK_BYTES = 8 << 20;
     private static final int MAX_SEGMENT_BYTES = 128 << 20;
@@ -89,6 +93,7 @@ final class Packs {
     private @Nullable Segment segment;
     private @Nullable Pack open;
     private long lastRevision;
+    private long nextLeavesMillis = Long.MIN_VALUE;
 
     Packs(Node node) {
         this.node = node;
@@ -126,6 +131,11 @@ final class Packs {
 
     private boolean flush(Pack pack) {
         saved.awaitUntil(node.scheduler(), () -> lastUnsaved == null, FOLLOW_MILLIS);
+        if (node.nowMillis() < nextLeavesMillis) {
+            node.scheduler().sleep(nextLeavesMillis - node.nowMillis());
+        }
+        nextLeavesMillis = node.nowMillis()
+                + Math.min(LONGEST_GAP_MILLIS, node.members().with(Role.COMMIT).size() - 1);
         try {
             save(pack);
             List<SwapResult> results = node.await(node.pointers().swap(pack.swaps));

@@ -62,7 +62,10 @@ final class TableWriter {
 
     void add(Waiting waiting) {
         if (queuedBytes > QUEUE_BYTES && waiting.isEdit()) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many edits wait for " + name + ". Slow down and try again.");
+            waiting.outcome()
+                    .completeExceptionally(ErrorCode.TOO_MANY_REQUESTS.because(
+                            "Too many edits wait for " + name + ". Slow down and try again."));
+            return;
         }
         queuedBytes += waiting.bytes();
         queue.add(waiting);

@@ -28,6 +28,10 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
         };
     }
 
+    String tenant() {
+        return write.table().tenant();
+    }
+
     boolean isEdit() {
         return write.operation() instanceof Operation.EditRows;
     }

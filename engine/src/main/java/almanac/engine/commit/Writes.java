@@ -14,6 +14,18 @@ import java.util.Set;
 public final class Writes {
     private static final long DEADLINE_MILLIS = 10_000;
 
+    /** An outcome, and the node that decided it. */
+    public record Decided(String committer, Outcome outcome) {
+        /** The version at which the write was committed, or else its refusal thrown. */
+        public long version() {
+            return switch (outcome) {
+                case Outcome.Committed(long version) -> version;
+                case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
+                default -> throw Request.keyReused();
+            };
+        }
+    }
+
     private final Node node;
 
     public Writes(Node node) {
@@ -22,6 +34,16 @@ public final class Writes {
 
     /** An exception leaves the outcome open. */
     public Outcome send(TableName table, Operation operation) {
+        return decide(table, operation).outcome();
+    }
+
+    /** See {@link Decided#version}. */
+    public long commit(TableName table, Operation operation) {
+        return decide(table, operation).version();
+    }
+
+    /** As {@link #send}. */
+    public Decided decide(TableName table, Operation operation) {
         if (!node.catalog().hasSynced()) {
             node.catalog().sync();
         }
@@ -31,7 +53,7 @@ public final class Writes {
         while (true) {
             String committer = choose(table, failed);
             try {
-                return node.members().call(committer, write, DEADLINE_MILLIS);
+                return new Decided(committer, node.members().call(committer, write, DEADLINE_MILLIS));
             } catch (AlmanacException e) {
                 if (e.code() != ErrorCode.UNAVAILABLE || node.nowMillis() > deadline) {
                     throw e;
@@ -39,15 +61,6 @@ public final class Writes {
                 failed.add(committer);
             }
         }
-    }
-
-    /** The version at which a write was committed, or else its refusal thrown. */
-    public long commit(TableName table, Operation operation) {
-        return switch (send(table, operation)) {
-            case Outcome.Committed(long version) -> version;
-            case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
-            default -> throw Request.keyReused();
-        };
     }
 
     private String choose(TableName table, Set<String> failed) {

@@ -63,7 +63,12 @@ final class Editor {
         }
         Batch batch = new Batch(steps);
         Ask ask = reusesKey ? work.auditor.ask(ledger, earlier.binding, batch) : work.auditor.ask(ledger, batch);
-        send("edit", ask, engine -> engine.tables().edit(ask.table(), ask.caller, batch.edits()));
+        send(
+                "edit",
+                ask,
+                engine -> engine.tables()
+                        .edit(ask.table(), ask.caller, batch.edits())
+                        .version());
     }
 
     /** Only the first edit of a batch is likely to fail, so that long batches commit too. */

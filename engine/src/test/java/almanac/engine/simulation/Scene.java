@@ -129,7 +129,8 @@ final class Scene {
     /** Sends a write, for the first time or again, and completes with its version. */
     CompletableFuture<Long> start(Ask ask) {
         return front.serve(engine -> switch (ask.intent) {
-            case Batch batch -> engine.tables().edit(ask.table(), ask.caller, batch.edits());
+            case Batch batch ->
+                engine.tables().edit(ask.table(), ask.caller, batch.edits()).version();
             case Intent.Drop _ -> engine.tables().drop(ask.table(), ask.caller);
             case Intent.Create(Model shape) ->
                 engine.tables()

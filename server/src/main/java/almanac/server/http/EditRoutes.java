@@ -4,7 +4,10 @@ import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
+import almanac.engine.Tables;
 import almanac.engine.commit.Edit;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.Roster;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -22,9 +25,11 @@ final class EditRoutes {
 
     private static final List<String> EDIT_FIELDS = List.of("op", "key", "row");
 
+    private final Roster roster;
     private final Engine engine;
 
-    EditRoutes(Engine engine) {
+    EditRoutes(Roster roster, Engine engine) {
+        this.roster = roster;
         this.engine = engine;
     }
 
@@ -67,7 +72,20 @@ final class EditRoutes {
     private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
         TableName table = exchange.table();
         Caller caller = exchange.caller();
-        return exchange.commit(() -> engine.tables().edit(table, caller, edits));
+        return exchange.capacity
+                .run(() -> engine.tables().edit(table, caller, edits))
+                .thenApplyAsync(this::reply, exchange::onLoop);
+    }
+
+    /** A client that sends the table's next edit to the node named here saves it a hop. */
+    private Reply reply(Tables.Edited edited) {
+        Reply reply = Reply.version(edited.version());
+        for (NodeConfig node : roster.current().nodes()) {
+            if (node.id().equals(edited.committer())) {
+                return reply.with("Almanac-Committer", node.url().toString());
+            }
+        }
+        return reply;
     }
 
     private static Edit ofRow(Exchange exchange, Edit.Op op, Map<String, String> row) {

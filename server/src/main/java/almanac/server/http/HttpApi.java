@@ -61,7 +61,7 @@ public final class HttpApi {
     static List<Route> routes(Roster roster, Engine engine, Operations operations) {
         return Stream.of(
                         new LookupRoutes(engine).routes(),
-                        new EditRoutes(engine).routes(),
+                        new EditRoutes(roster, engine).routes(),
                         new TableRoutes(engine).routes(),
                         new UploadRoutes(engine).routes(),
                         new HistoryRoutes(engine).routes(),

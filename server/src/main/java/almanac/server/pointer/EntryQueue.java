@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * Packs waiting calls into log entries, with a few in flight. A call only ever joins an entry that is yet to be sent, so
@@ -25,6 +26,7 @@ final class EntryQueue {
     }
 
     private final LeaderRoute route;
+    private final LongConsumer onCommit;
     private final UUID client = UUID.randomUUID();
     private final ArrayDeque<Call> waiting = new ArrayDeque<>();
     private long waitingBytes;
@@ -32,8 +34,10 @@ final class EntryQueue {
     private int inFlight;
     private long entries;
 
-    EntryQueue(LeaderRoute route) {
+    /** {@code onCommit} is told the revision after each entry. */
+    EntryQueue(LeaderRoute route, LongConsumer onCommit) {
         this.route = route;
+        this.onCommit = onCommit;
     }
 
     void add(Call call) {
@@ -76,6 +80,7 @@ final class EntryQueue {
                     inFlight--;
                     flush();
                     if (result.succeeded()) {
+                        onCommit.accept(result.result().revision());
                         share(result.result(), packed);
                     } else {
                         packed.forEach(call -> call.outcome().completeExceptionally(result.cause()));

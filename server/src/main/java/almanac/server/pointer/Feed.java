@@ -24,27 +24,39 @@ final class Feed implements AutoCloseable {
     /** The pause after a round, for each reader in it: more readers get larger answers, and not more of them. */
     private static final long PAUSE_NANOS_PER_ANSWER = 125_000;
 
-    private record Reader(PointerMap map, long after, long deadlineNanos, CompletableFuture<byte[]> answer) {}
+    /** Or for each swap since the last round, up to a limit: an answer costs its reader more than a swap in it does. */
+    private static final long PAUSE_NANOS_PER_SWAP = 75_000;
+
+    private static final long SWAPS_THAT_PAUSE = 80;
+
+    private record Reader(
+            PointerMap map, long after, long least, long deadlineNanos, CompletableFuture<byte[]> answer) {
+        boolean hasNews() {
+            return map.revision() > after && map.revision() >= least;
+        }
+    }
 
     private record Question(PointerMap map, long after) {}
 
     private final BlockingQueue<Reader> readers = new ArrayBlockingQueue<>(MAX_READERS);
     private final Thread thread =
             Thread.ofPlatform().name("pointer-feed").daemon().unstarted(this::loop);
+    private long lastRoundRevision;
     private volatile boolean closed;
 
     void start() {
         thread.start();
     }
 
-    /** An answer marked complete holds no changes: it tells the reader to fetch an image of at least its revision. */
-    CompletableFuture<byte[]> changesAfter(PointerMap map, long after) {
+    /** Nothing counts as news before the map has reached {@code least}. An answer marked complete holds no changes: it
+     * tells the reader to fetch an image of at least its revision. */
+    CompletableFuture<byte[]> changesAfter(PointerMap map, long after, long least) {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HOLD_MILLIS);
-        Reader reader = new Reader(map, after, deadlineNanos, new CompletableFuture<>());
+        Reader reader = new Reader(map, after, least, deadlineNanos, new CompletableFuture<>());
         if (!readers.offer(reader)) {
             return CompletableFuture.failedFuture(new RejectedExecutionException("too many readers"));
         }
-        if (map.revision() > after) {
+        if (reader.hasNews()) {
             wake();
         }
         return reader.answer();
@@ -58,32 +70,39 @@ final class Feed implements AutoCloseable {
 
     private void loop() {
         while (!closed) {
-            int answered = answerRound();
-            if (answered == 0) {
+            long pauseNanos = answerRound();
+            if (pauseNanos == 0) {
                 LockSupport.parkNanos(IDLE_NANOS);
             }
-            long resumeNanos = System.nanoTime() + answered * PAUSE_NANOS_PER_ANSWER;
+            long resumeNanos = System.nanoTime() + pauseNanos;
             for (long left; (left = resumeNanos - System.nanoTime()) > 0; ) {
                 LockSupport.parkNanos(left);
             }
         }
     }
 
-    private int answerRound() {
+    /** Returns how long to pause, which is 0 if nobody was answered. */
+    private long answerRound() {
         long now = System.nanoTime();
         List<Reader> due = new ArrayList<>();
         for (var waiting = readers.iterator(); waiting.hasNext(); ) {
             Reader reader = waiting.next();
-            if (reader.map().revision() > reader.after() || now - reader.deadlineNanos() > 0) {
+            if (reader.hasNews() || now - reader.deadlineNanos() > 0) {
                 waiting.remove();
                 due.add(reader);
             }
         }
+        if (due.isEmpty()) {
+            return 0;
+        }
+        long revision = due.getLast().map().revision();
+        long swaps = Math.clamp(revision - lastRoundRevision, 0, SWAPS_THAT_PAUSE);
+        lastRoundRevision = revision;
         Map<Question, byte[]> answers = new HashMap<>();
         for (Reader reader : due) {
             reader.answer().complete(answers.computeIfAbsent(new Question(reader.map(), reader.after()), Feed::answer));
         }
-        return due.size();
+        return Math.max(due.size() * PAUSE_NANOS_PER_ANSWER, swaps * PAUSE_NANOS_PER_SWAP);
     }
 
     private static byte[] answer(Question question) {

@@ -52,6 +52,7 @@ final class LeaderRoute {
     private @Nullable Report leader;
     private @Nullable NodeConfig leaderNode;
     private long eagerUntilNanos = System.nanoTime();
+    private long heardNanos;
     private int ticksUntilSearch;
 
     LeaderRoute(List<NodeConfig> members, MemberCalls calls) {
@@ -72,6 +73,12 @@ final class LeaderRoute {
         return call.answer.future();
     }
 
+    /** The leader, if it has answered a call that lately. */
+    @Nullable
+    Report leaderHeardWithin(long nanos) {
+        return System.nanoTime() - heardNanos < nanos ? leader : null;
+    }
+
     private void send(Call call) {
         Report target = leader;
         if (target == null || leaderNode == null) {
@@ -81,7 +88,8 @@ final class LeaderRoute {
         call.sentNanos = System.nanoTime();
         calls.post(leaderNode, call.uri, call.body, GIVE_UP_MILLIS).onComplete(result -> {
             if (result.succeeded()) {
-                eagerUntilNanos = System.nanoTime() + EAGER_NANOS;
+                heardNanos = System.nanoTime();
+                eagerUntilNanos = heardNanos + EAGER_NANOS;
                 open.remove(call);
                 call.answer.tryComplete(result.result());
                 return;

@@ -99,6 +99,14 @@ final class PointerEndpoint implements AutoCloseable {
             sendImage(response, () -> run.map().image().toBytes());
         } else if (path.equals(Wire.RESYNC)) {
             resync(response, run.map(), Long.parseLong(request.getParam("least")));
+        } else if (path.equals(Wire.CHANGES)
+                && Long.toString(run.map().position().groupId()).equals(request.getParam("group"))) {
+            reply(
+                    response,
+                    feed.changesAfter(
+                            run.map(),
+                            Long.parseLong(request.getParam("after")),
+                            Long.parseLong(request.getParam("least"))));
         } else if (!run.leads()) {
             refuse(response, 503, "it is not the leader");
         } else if (path.equals(Wire.ENTRY)) {
@@ -107,7 +115,7 @@ final class PointerEndpoint implements AutoCloseable {
             UUID client = UUID.fromString(request.getParam("client"));
             reply(response, run.submit(client, Long.parseLong(request.getParam("call")), body));
         } else if (path.equals(Wire.CHANGES)) {
-            reply(response, feed.changesAfter(run.map(), Long.parseLong(request.getParam("after"))));
+            reply(response, feed.changesAfter(run.map(), Long.parseLong(request.getParam("after")), 0));
         } else if (path.equals(Wire.JOIN)) {
             sendImage(
                     response,

@@ -4,7 +4,6 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.port.PointerStore;
-import almanac.format.Decoder;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
@@ -29,7 +28,7 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
 
     private final List<NodeConfig> members;
     private final MemberCalls calls;
-    private final LeaderRoute route;
+    private final FeedRoute feed;
     private final EntryQueue entries;
     private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -37,8 +36,9 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     public RemotePointerStore(ClusterConfig cluster, PeerNetwork network) {
         this.members = cluster.with(Role.POINTER);
         this.calls = new MemberCalls(network);
-        this.route = new LeaderRoute(members, calls);
-        this.entries = new EntryQueue(route);
+        LeaderRoute route = new LeaderRoute(members, calls);
+        this.feed = new FeedRoute(members, calls, route);
+        this.entries = new EntryQueue(route, feed::noteCommitted);
     }
 
     /** Swaps that take more than 16 MiB together go as several entries, one after the other. */
@@ -76,11 +76,7 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     @Override
     public CompletableFuture<Changes> changesAfter(long revision) {
         CompletableFuture<Changes> answer = new CompletableFuture<>();
-        onLoop(
-                answer,
-                () -> route.call(Wire.CHANGES + "?after=" + revision, MemberCalls.EMPTY, LeaderRoute.deadlineFromNow())
-                        .map(bytes -> Wire.readChanges(new Decoder(bytes)))
-                        .onComplete(answer::complete, answer::completeExceptionally));
+        onLoop(answer, () -> feed.changesAfter(revision).onComplete(answer::complete, answer::completeExceptionally));
         return answer.thenCompose(changes ->
                 changes.complete() ? resync(changes.revision()) : CompletableFuture.completedFuture(changes));
     }

@@ -2,7 +2,12 @@ package almanac.server.pointer;
 
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.format.Decoder;
+import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.InetAddress;
@@ -18,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -129,6 +135,48 @@ class PointerStallTest {
                 group.awaitReady();
                 assertThat(group.service(restarted).status()).containsEntry("role", "follower");
             }
+        }
+    }
+
+    @Test
+    void readersGetEverySwapPastAFollowerThatStandsStill() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+            String stalled = "p" + (leader(group) + 1) % 3;
+            CompletableFuture<Boolean> thawed = new CompletableFuture<>();
+            CodeInjectionForTesting.put(
+                    FOLLOWER_APPENDS, (member, _, _) -> !member.toString().equals(stalled) || thawed.join());
+            try {
+                // Each reader starts at a follower of its own choice.
+                for (int reader = 0; reader < 10; reader++) {
+                    try (RemotePointerStore store = new RemotePointerStore(group.cluster, group.network)) {
+                        long before = store.barrier().join();
+                        group.put("key", "v" + reader);
+                        assertThat(store.changesAfter(before).join().changes())
+                                .extracting(Change::key)
+                                .contains("key");
+                    }
+                }
+            } finally {
+                thawed.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void followerGivesTheFeedOnlyToReadersOfItsOwnGroup() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                MemberCalls calls = new MemberCalls(group.network)) {
+            NodeConfig follower = group.node((leader(group) + 1) % 3);
+            long groupId = calls.report(follower).join().position().groupId();
+            long before = group.store.barrier().join();
+            group.put("key", "kept");
+            String uri = Wire.CHANGES + "?after=" + before + "&least=0&group=";
+            LongFunction<Changes> ask = id -> Wire.readChanges(new Decoder(
+                    calls.post(follower, uri + id, MemberCalls.EMPTY, 10_000).await()));
+            await(
+                    "the follower has the swap",
+                    () -> ask.apply(groupId).changes().getFirst().key().equals("key"));
+            assertThatThrownBy(() -> ask.apply(groupId + 1)).hasMessageContaining("503");
         }
     }
 
