@@ -4,6 +4,7 @@ import almanac.checker.nemesis.Kind;
 import almanac.checker.nemesis.LocalCluster;
 import almanac.checker.nemesis.LocalCluster.Layout;
 import almanac.checker.nemesis.Nemesis;
+import almanac.checker.nemesis.S3Relay;
 import almanac.checker.record.Entry;
 import almanac.checker.record.Recorder;
 import almanac.checker.verify.Report;
@@ -11,6 +12,7 @@ import almanac.checker.verify.Verifier;
 import almanac.checker.workload.Cluster;
 import almanac.checker.workload.Workload;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +32,9 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
+    /** The last of the ports that a cluster may take, which none of these is large enough to need. */
+    private static final int RELAY_OFFSET = 199;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -62,6 +67,15 @@ public final class Main {
                             paramLabel = "N",
                             description = "Multiplies the rate of edits.")
                     int editFactor,
+            @Option(names = "--serving", paramLabel = "N", description = "Serving nodes, if not 3. Only for SEPARATE.")
+                    @Nullable
+                    Integer serving,
+            @Option(
+                            names = "--s3",
+                            paramLabel = "URL",
+                            description = "An S3 server on plain HTTP, to use through a relay that fails on purpose.")
+                    @Nullable
+                    URI s3Server,
             @Option(names = "--tls", description = "Encrypt every connection.") boolean tls,
             @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A further setting of the cluster.")
                     @Nullable
@@ -95,15 +109,25 @@ public final class Main {
         if (settings != null) {
             settings.forEach(setting -> options.add("--set=" + setting));
         }
-        Path file = runLocally(
-                folder,
-                layout,
-                options,
-                seed,
-                editFactor,
-                kinds == null ? Kind.ROUND : kinds,
-                faults,
-                Duration.ofSeconds(seconds));
+        if (serving != null) {
+            options.add("--serving=" + serving);
+        }
+        Path file;
+        try (S3Relay s3 = s3Server == null ? null : new S3Relay(s3Server, port + RELAY_OFFSET)) {
+            if (s3 != null) {
+                options.add("--set=s3_endpoint=" + s3.endpoint());
+            }
+            file = runLocally(
+                    folder,
+                    layout,
+                    options,
+                    s3,
+                    seed,
+                    editFactor,
+                    kinds == null ? Kind.ROUND : kinds,
+                    faults,
+                    Duration.ofSeconds(seconds));
+        }
         return verify(List.of(file));
     }
 
@@ -112,6 +136,7 @@ public final class Main {
             Path folder,
             Layout layout,
             List<String> given,
+            @Nullable S3Relay s3,
             long seed,
             int editFactor,
             List<Kind> kinds,
@@ -121,11 +146,12 @@ public final class Main {
         Path almanac = Path.of(System.getProperty("almanac.home"), "bin", "almanac");
         Path file = folder.resolve("record.jsonl");
         List<String> options = new ArrayList<>(List.of("--set=history_seconds=90", "--set=idempotency_seconds=240"));
-        if (kinds.stream().anyMatch(Kind::damagesStore)) {
-            Nemesis.QUICK_SCRUB.forEach(setting -> options.add("--set=" + setting));
-        }
+        kinds.stream()
+                .flatMap(kind -> kind.settings().stream())
+                .distinct()
+                .forEach(setting -> options.add("--set=" + setting));
         options.addAll(given);
-        try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options);
+        try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options, s3);
                 Recorder recorder = new Recorder(file);
                 Workload workload = new Workload(local::cluster, recorder, seed, editFactor)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));

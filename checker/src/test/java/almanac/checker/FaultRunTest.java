@@ -30,6 +30,7 @@ class FaultRunTest {
                 folder.resolve("cluster"),
                 Layout.COMBINED,
                 List.of("--port=" + freePorts()),
+                null,
                 1,
                 1,
                 kinds,

@@ -14,34 +14,62 @@ public enum Kind {
     FLIP,
     DAMAGE_COPY,
     DAMAGE_STORE,
+    DAMAGE_POINTER,
     KILL_AT_COMMIT,
     PAUSE_AT_COMMIT,
     KILL_ALL,
     POINTERS_DOWN,
     STORES_DOWN,
+    S3_DOWN,
+    S3_FROZEN,
+    S3_CUTS,
+    S3_THROTTLED,
     DRAIN,
     REPLACE_SERVE,
     REPLACE_WORKER,
     REPLACE_STORE,
     REPLACE_POINTER,
+    STOP,
+    INTERRUPTED_STOP,
+    STOP_UNDER_FAULT,
     ROLLING_RESTART,
+    RESTART_UNDER_FAULTS,
     BACKUP,
-    RECOVER;
+    BACKUP_KILLED,
+    BACKUP_PAUSED,
+    BACKUP_UNDER_FAULT,
+    BACKUP_IN_OUTAGE,
+    BACKUP_OVER_DAMAGE,
+    RECOVER,
+    INTERRUPTED_RECOVER;
 
     /** A round of all kinds, in which the quick ones come more often. */
     public static final List<Kind> ROUND = Stream.of(
                     List.of(values()),
                     List.of(KILL, KILL, KILL, PAUSE, PAUSE, PAUSE, PAUSE, EMPTY, EMPTY, ROLL_BACK, ROLL_BACK),
-                    List.of(FLIP, DAMAGE_COPY, KILL_AT_COMMIT, KILL_AT_COMMIT))
+                    List.of(FLIP, DAMAGE_COPY, KILL_AT_COMMIT, KILL_AT_COMMIT, STOP, STOP))
             .flatMap(List::stream)
             .toList();
 
-    public boolean damagesStore() {
+    /** What makes a cluster meet this kind's damage soon: a quick scrubber, or frequent snapshots. */
+    public List<String> settings() {
+        if (damagesStore() || this == BACKUP_UNDER_FAULT) {
+            return List.of("store_scrub_pause_millis=4000", "store_scrub_mib_per_second=256");
+        }
+        return this == DAMAGE_POINTER ? List.of("pointer_snapshot_bytes=262144") : List.of();
+    }
+
+    boolean damagesStore() {
         return this == FLIP || this == DAMAGE_STORE;
     }
 
-    public boolean needsStoreNodes() {
-        return this == DAMAGE_STORE || this == STORES_DOWN || this == REPLACE_STORE;
+    boolean appliesTo(LocalCluster local) {
+        return switch (this) {
+            case DAMAGE_STORE, STORES_DOWN, REPLACE_STORE ->
+                !local.cluster().withRole("store").isEmpty();
+            case S3_DOWN, S3_FROZEN, S3_CUTS, S3_THROTTLED -> local.s3().isPresent();
+            default -> true;
+        };
     }
 
     boolean isOperation() {

@@ -1,11 +1,14 @@
 package almanac.checker.nemesis;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import almanac.checker.workload.Cluster;
 import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http;
 import almanac.checker.workload.Http.Message;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,15 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A new cluster on this machine, run with the commands that a user has. It signals only its own processes. */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration COMMAND_LIMIT = Duration.ofMinutes(10);
+    private static final Duration EXIT_LIMIT = Duration.ofMinutes(1);
 
     private final Path almanac;
     private final Path folder;
@@ -29,6 +33,8 @@ public final class LocalCluster implements AutoCloseable {
     private final List<String> options;
     private final Http http;
     private final Map<Path, ProcessHandle> processes = new ConcurrentHashMap<>();
+    private final @Nullable S3Relay s3;
+    private final AtomicInteger commands = new AtomicInteger();
     private volatile Cluster cluster;
     private int recoveries;
 
@@ -39,7 +45,7 @@ public final class LocalCluster implements AutoCloseable {
         COMBINED
     }
 
-    public LocalCluster(Path almanac, Path folder, Layout layout, List<String> options)
+    public LocalCluster(Path almanac, Path folder, Layout layout, List<String> options, @Nullable S3Relay s3)
             throws IOException, InterruptedException {
         if (Files.exists(folder)) {
             throw new IOException(folder + " exists. The faults destroy data, so name a new folder.");
@@ -48,6 +54,7 @@ public final class LocalCluster implements AutoCloseable {
         this.almanac = almanac;
         this.folder = folder;
         this.options = options;
+        this.s3 = s3;
         home = folder.resolve("cluster");
         if (layout == Layout.COMBINED) {
             String node = "127.0.0.1=pointer,store,commit,build,serve";
@@ -75,23 +82,22 @@ public final class LocalCluster implements AutoCloseable {
         return home.resolve("cluster.json");
     }
 
-    String backups() {
-        return folder.resolve("backups").toString();
+    Path backups() {
+        return folder.resolve("backups");
     }
 
-    Node oneOf(Random random, String... roles) {
-        List<List<Node>> groups = Stream.of(roles)
-                .map(cluster::withRole)
-                .filter(group -> !group.isEmpty())
-                .toList();
-        List<Node> nodes = groups.get(random.nextInt(groups.size()));
-        return nodes.get(random.nextInt(nodes.size()));
+    Optional<S3Relay> s3() {
+        return Optional.ofNullable(s3);
+    }
+
+    Command begin(String... words) throws IOException {
+        return launch(words(List.of(words), List.of("--dir=" + home)));
     }
 
     /** Runs one of the operator's commands, which may start and stop nodes. */
     void operate(String... words) throws IOException, InterruptedException {
         try {
-            almanac(List.of(words), List.of("--dir=" + home));
+            begin(words).awaitSuccess();
         } finally {
             if (Files.exists(file())) {
                 cluster = adopt();
@@ -101,17 +107,21 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills one of the operator's commands unless it has ended by then. The next command takes over what it started. */
     void interrupt(Duration after, String... words) throws IOException, InterruptedException {
-        Process process = launch(words(List.of(words), List.of("--dir=" + home)));
-        if (!process.waitFor(after)) {
-            process.destroyForcibly().waitFor();
+        Command command = begin(words);
+        if (!command.process().waitFor(after)) {
+            command.kill();
         }
     }
 
-    /** Destroys the cluster, and makes one from the newest backup at the same addresses, which clients go on trusting. */
-    void recover() throws IOException, InterruptedException {
+    /**
+     * Destroys the cluster, and makes one from the newest backup at the same addresses, which clients go on trusting.
+     *
+     * @param firstAttempt after how long to kill the command and run it again
+     */
+    void recover(@Nullable Duration firstAttempt) throws IOException, InterruptedException {
         kill(cluster.nodes());
         recoveries++;
-        List<String> words = new ArrayList<>(List.of("recover", backups()));
+        List<String> words = new ArrayList<>(List.of("recover", backups().toString()));
         options.forEach(option -> words.add(option.contains("s3_bucket=") ? option + "-" + recoveries : option));
         if (options.contains("--tls")) {
             Path kept = folder.resolve("tls");
@@ -123,22 +133,53 @@ public final class LocalCluster implements AutoCloseable {
             words.add("--set=tls_key=" + kept.resolve("hosts/127.0.0.1.key"));
         }
         run(List.of("rm", "-r", home.toString()));
-        operate(words.toArray(String[]::new));
+        String[] command = words.toArray(String[]::new);
+        if (firstAttempt == null) {
+            operate(command);
+            return;
+        }
+        interrupt(firstAttempt, command);
+        Command again = begin(command);
+        // It must refuse if the first attempt had only the nodes left to start.
+        if (!again.succeeds()) {
+            System.out.println(again.broken("refused").getMessage());
+        }
+        operate("up");
     }
 
-    /** Takes over the nodes that a command has started, which are those with a log in their folder. */
+    /** Takes over the nodes that a command has started, and their logs. */
     private Cluster adopt() throws IOException {
         Cluster read = Cluster.read(file());
         for (Node node : read.nodes()) {
             Path log = node.folder().resolve("node.log");
-            Path pid = node.folder().resolve("pid");
-            if (Files.exists(log) && Files.exists(pid)) {
-                ProcessHandle.of(Long.parseLong(Files.readString(pid).strip()))
-                        .ifPresent(process -> processes.put(node.folder(), process));
+            follow(node);
+            if (Files.exists(log)) {
                 Files.move(log, newLog(node));
             }
         }
         return read;
+    }
+
+    /** For faults during a command that restarts nodes. */
+    void followProcesses() throws IOException {
+        for (Node node : cluster.nodes()) {
+            follow(node);
+        }
+    }
+
+    /** A pid file may be old or damaged, so it counts only if that process names this cluster. */
+    private void follow(Node node) throws IOException {
+        String pid;
+        try {
+            pid = Files.readString(node.folder().resolve("pid"), ISO_8859_1).strip();
+        } catch (NoSuchFileException _) {
+            return;
+        }
+        if (pid.matches("[0-9]{1,9}")) {
+            ProcessHandle.of(Long.parseLong(pid))
+                    .filter(process -> process.info().commandLine().orElse("").contains(file().toString()))
+                    .ifPresent(process -> processes.put(node.folder(), process));
+        }
     }
 
     /** Kept outside the node's folder, which some faults replace. */
@@ -156,12 +197,20 @@ public final class LocalCluster implements AutoCloseable {
         processes.put(node.folder(), process.toHandle());
     }
 
-    void kill(List<Node> nodes) throws InterruptedException {
+    void kill(List<Node> nodes) throws BrokenClusterException, InterruptedException {
         nodes.forEach(node -> process(node).destroyForcibly());
         for (Node node : nodes) {
-            while (isRunning(node)) {
-                Thread.sleep(10);
+            awaitExit(node);
+        }
+    }
+
+    void awaitExit(Node node) throws BrokenClusterException, InterruptedException {
+        long deadline = System.nanoTime() + EXIT_LIMIT.toNanos();
+        while (isRunning(node)) {
+            if (System.nanoTime() - deadline > 0) {
+                throw new BrokenClusterException(node.id() + " doesn't stop");
             }
+            Thread.sleep(10);
         }
     }
 
@@ -176,9 +225,28 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void signal(Node node, String signal) throws IOException, InterruptedException {
-        if (isRunning(node)) {
-            run(List.of("bash", "-c", "kill -" + signal + " " + process(node).pid()));
+        signal(process(node), signal);
+    }
+
+    /** The process may end at any moment, so the signal may miss. */
+    void signal(ProcessHandle process, String signal) throws IOException, InterruptedException {
+        if (process.isAlive()) {
+            launch(List.of("bash", "-c", "kill -" + signal + " " + process.pid()))
+                    .succeeds();
         }
+    }
+
+    Optional<Node> pointerLeader() {
+        JsonNode nodes = status().json().path("nodes");
+        return cluster.nodes().stream()
+                .filter(node -> nodes.valueStream()
+                        .anyMatch(status -> status.path("id").asString().equals(node.id())
+                                && status.at("/pointer/role").asString("").equals("leader")))
+                .findFirst();
+    }
+
+    private Http.Reply status() {
+        return http.send(cluster.nodes().getFirst(), Message.of("GET", "/v1/status"), TIMEOUT);
     }
 
     /** What keeps the cluster from bearing the next fault, if anything. */
@@ -189,7 +257,7 @@ public final class LocalCluster implements AutoCloseable {
                 return Optional.of(node.id() + " is not ready: " + health);
             }
         }
-        Http.Reply status = http.send(cluster.nodes().getFirst(), Message.of("GET", "/v1/status"), TIMEOUT);
+        Http.Reply status = status();
         JsonNode nodes = status.json().path("nodes");
         if (nodes.isEmpty()) {
             return Optional.of("No status: " + status);
@@ -220,23 +288,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void run(List<String> command) throws IOException, InterruptedException {
-        Process process = launch(command);
-        if (!process.waitFor(COMMAND_LIMIT) || process.exitValue() != 0) {
-            process.destroyForcibly();
-            throw new BrokenClusterException(String.join(" ", command) + " failed:\n" + Files.readString(output()));
-        }
+        launch(command).awaitSuccess();
     }
 
-    private Process launch(List<String> command) throws IOException {
+    private Command launch(List<String> words) throws IOException {
+        Path output = folder.resolve("logs/command-" + commands.incrementAndGet() + ".log");
         ProcessBuilder builder =
-                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output().toFile());
+                new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(output.toFile());
         // Or else this cluster would become the one that the user's own commands find.
         builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
-        return builder.start();
-    }
-
-    private Path output() {
-        return folder.resolve("logs/command.log");
+        return new Command(words, builder.start(), output);
     }
 
     /** Also ends a command that is under way, and the nodes that it has started. */

@@ -7,9 +7,11 @@ import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Json;
 import almanac.checker.record.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 
 /** Finds which version of each table a recovered cluster began with, and checks that a backup may hold it. */
@@ -39,8 +41,17 @@ final class Backup {
                 .orElse(0);
     }
 
-    /** Empty if the table is at no version that the backup could hold. */
-    Optional<Start> start(History lost, Map<String, Write> lostWrites, List<Call> calls, List<Write> writes) {
+    /**
+     * Empty if the table is at no version that the backup could hold.
+     *
+     * @param misfit how many promises the recovered table went on to break, given a start
+     */
+    Optional<Start> start(
+            History lost,
+            Map<String, Write> lostWrites,
+            List<Call> calls,
+            List<Write> writes,
+            ToIntFunction<Start> misfit) {
         Call export = calls.stream()
                 .filter(call -> call.step() == Step.RECOVERED)
                 .toList()
@@ -62,18 +73,24 @@ final class Backup {
                 () -> "It is none of versions " + first + " to " + last + ": " + export)) {
             return Optional.empty();
         }
-        // Of versions with the same rows, the outcomes that came back tell which it is.
+        // Of versions with the same rows, the outcomes that came back tell which it is. So may a later upload, since
+        // the
+        // deletion of an absent row changes no row and yet is an edit.
         long held = writes.stream()
                 .filter(write -> !write.refused() && write.version() < jump)
                 .mapToLong(Write::version)
                 .max()
                 .orElse(0);
         long highest = versions[versions.length - 1];
-        long version =
-                LongStream.of(versions).filter(each -> each >= held).min().orElse(highest);
+        long version = LongStream.of(versions)
+                .filter(each -> each >= held)
+                .boxed()
+                .min(Comparator.comparingInt(
+                        each -> misfit.applyAsInt(start(lost.model, each, lostWrites, writes, new Report()))))
+                .orElse(highest);
         earliestMicros = Math.max(earliestMicros, lost.possible.reached(version));
         latestMicros = Math.min(latestMicros, lost.known.reached(highest + 1));
-        return Optional.of(start(lost.model.recovered(version, jump), version, lostWrites, writes));
+        return Optional.of(start(lost.model, version, lostWrites, writes, report));
     }
 
     private static boolean shows(Call export, Model model, long version) {
@@ -84,7 +101,7 @@ final class Backup {
                 : export.code().equals("table_not_found");
     }
 
-    private Start start(Model model, long version, Map<String, Write> lostWrites, List<Write> writes) {
+    private Start start(Model lost, long version, Map<String, Write> lostWrites, List<Write> writes, Report report) {
         List<Write> own = new ArrayList<>();
         List<Write> kept = new ArrayList<>();
         for (Write write : writes) {
@@ -105,7 +122,7 @@ final class Backup {
                 own.add(write);
             }
         }
-        return new Start(model, jump, own, kept);
+        return new Start(lost.recovered(version, jump), jump, own, kept);
     }
 
     /** A refusal that was made during the backup may be in it or not. */

@@ -21,11 +21,22 @@ final class Outages {
     private static final long BUSY_EDITS = 2;
 
     /** Faults that leave a copy of every table, and no reason to turn a lookup away. */
-    private static final Set<String> SPARE_COPIES =
-            Set.of("pointers-down", "stores-down", "damage-copy", "damage-store");
+    private static final Set<String> SPARE_COPIES = Set.of(
+            "pointers-down",
+            "stores-down",
+            "damage-copy",
+            "damage-store",
+            "damage-pointer",
+            "s3-down",
+            "s3-frozen",
+            "s3-cuts",
+            "s3-throttled");
 
     /** Changes in which a copy goes only once its successor has caught up. */
     private static final Set<String> MOVE_COPIES = Set.of("add-serve", "drain-serve", "remove-serve");
+
+    /** Nodes stop one at a time, each when it is safe to stop. */
+    private static final Set<String> PLANNED_STOPS = Set.of("stop", "rolling-restart");
 
     private static final String FILLING_DISKS = "filling-disks";
 
@@ -47,6 +58,9 @@ final class Outages {
                     .filter(call -> call.startMicros() > fault.startMicros() && call.endMicros() < fault.endMicros())
                     .toList();
             checkLookups(fault, during, moving, report);
+            if (PLANNED_STOPS.contains(fault.kind()) || MOVE_COPIES.contains(fault.kind())) {
+                checkPlannedChange(fault, during, report);
+            }
             if (fault.kind().equals(FILLING_DISKS)) {
                 checkEdits(fault, during, report);
             }
@@ -88,6 +102,23 @@ final class Outages {
                         turnedAway.forEach(_ -> report.saw("lookups turned away during: " + fault.kind()));
                     }
                 });
+    }
+
+    /**
+     * The client library, which retries elsewhere and carries its own tokens, fails no lookup. A node that stays turns none
+     * away.
+     */
+    private static void checkPlannedChange(Fault fault, List<Call> during, Report report) {
+        for (Call call : during) {
+            if (call.request() instanceof Request.Lookup lookup && lookup.minVersion() == 0) {
+                if (lookup.route().throughLibrary()) {
+                    report.check(Promise.PLANNED_STOPS, call.settled(), () -> fault + ": " + call);
+                } else if (PLANNED_STOPS.contains(fault.kind())
+                        && !fault.nodes().contains(call.node())) {
+                    report.check(Promise.PLANNED_STOPS, call.status() < 500, () -> fault + ": " + call);
+                }
+            }
+        }
     }
 
     private static void checkEdits(Fault fault, List<Call> during, Report report) {

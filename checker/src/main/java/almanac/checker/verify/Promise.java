@@ -26,6 +26,7 @@ public enum Promise {
     HONEST_LABELS("An answer that isn't labelled stale is at most 5 s old"),
     CATCH_UP("Every serving node comes to answer from the latest version"),
     LOOKUPS_GO_ON("Lookups go on without the pointer service or the store, and while copies move"),
+    PLANNED_STOPS("A planned stop fails no lookup of the client library, nor one sent to another node"),
     EDITS_GO_ON("As the store's disks fill, uploads are refused and edits are not"),
     BACKUP_HOLDS("A recovered cluster is the lost one at one moment of the backup"),
     NO_VERSION_TWICE("A recovered cluster gives out no version of the lost one"),

@@ -71,7 +71,12 @@ public final class Verifier {
                     Optional<Start> start = backup == null
                             ? Optional.of(new Start(new Model(), 0, writes, List.of()))
                             : Optional.ofNullable(lost)
-                                    .flatMap(table -> backup.start(table.history(), table.writes(), own, writes));
+                                    .flatMap(table -> backup.start(
+                                            table.history(),
+                                            table.writes(),
+                                            own,
+                                            writes,
+                                            guess -> misfit(name, own, guess)));
                     start.ifPresentOrElse(
                             found -> tables.put(name, verifyTable(name, own, found)),
                             () -> report.remark("Table " + name + " could not be checked after " + origin + "."));
@@ -79,6 +84,12 @@ public final class Verifier {
         if (backup != null) {
             backup.checkOneMoment();
         }
+    }
+
+    private int misfit(String name, List<Call> calls, Start start) {
+        Verifier trial = new Verifier(historySeconds);
+        trial.verifyTable(name, calls, start);
+        return trial.report.broken().size();
     }
 
     private List<Write> writes(List<Call> calls) {

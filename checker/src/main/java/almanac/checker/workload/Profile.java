@@ -18,6 +18,8 @@ record Profile(
             new Profile("large", 80, 6000, 150_000, false, false, true),
             new Profile("dropped", 100, 2000, 5000, true, false, true),
             new Profile("reshaped", 100, 1200, 300, false, true, false),
+            // No later commit comes in time to cover for one that a copy has missed.
+            new Profile("sparse", 8000, 40_000, 300, false, false, false),
             new Profile("quiet", 200_000, 600_000, 60_000, false, false, false));
 
     /** Whether its files are large enough to be staged, and come often enough to aim a fault at. */

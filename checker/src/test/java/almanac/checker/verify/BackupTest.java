@@ -2,10 +2,12 @@ package almanac.checker.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
 import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Request;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BackupTest extends DoctoredRecord {
@@ -77,6 +79,30 @@ class BackupTest extends DoctoredRecord {
         recovered("table", JUMP, "x");
         call("upload", Step.WRITE, EMPTY_FILE, 200, uploaded(JUMP + 1, JUMP, 0, 0));
         assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    @Test
+    void aLaterUploadTellsWhetherTheBackupHeldADeletionOfNothing() {
+        long start = nowMicros;
+        DataFile file = new DataFile(1, 20, false);
+        String added = IntStream.range(1, 20)
+                .mapToObj(DataFile::key)
+                .filter(key -> file.row(key) != null)
+                .findFirst()
+                .orElseThrow();
+        call("delete", Step.WRITE, Request.Edits.of(new Request.Edit("delete", added, null)), 200, "{'version':3}");
+        lose(start, nowMicros);
+        recovered("table", JUMP, "x");
+        int overwritten = file.row(KEY) == null ? 1 : 2;
+        String reply = "{'version':%d,'base':%d,'rows':%d,'rebased_edits':0,'kept_edits':%d,'overwritten_edits':%d}"
+                .formatted(JUMP + 1, JUMP, file.digest().rows(), 2 - overwritten, overwritten);
+        call(
+                "upload",
+                Step.WRITE,
+                new Request.Upload(file, Request.Options.NONE, false, false, Request.Intent.COMMIT),
+                200,
+                reply);
+        assertThat(broken()).isEmpty();
     }
 
     @Test

@@ -249,6 +249,24 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void onlyTheStoppingNodeMayTurnALookupAway() {
+        long start = nowMicros;
+        call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 503, error("unavailable"));
+        record.add(new Entry.Fault("stop", List.of("serve-1"), start, nowMicros));
+        assertThat(broken()).isEmpty();
+        record.add(new Entry.Fault("stop", List.of("serve-2"), start, nowMicros));
+        assertThat(broken()).containsExactly(Promise.PLANNED_STOPS);
+    }
+
+    @Test
+    void catchesTheLibraryFailingALookupInARollingRestart() {
+        long start = nowMicros;
+        call("", Step.READ, new Lookup(List.of(KEY), 0, Route.CLIENT_RESP), 0, error("version_not_reached"));
+        record.add(new Entry.Fault("rolling-restart", List.of("serve-1", "serve-2"), start, nowMicros));
+        assertThat(broken()).containsExactly(Promise.PLANNED_STOPS);
+    }
+
+    @Test
     void catchesAnEditThatIsRefusedAsEarlyAsUploads() {
         long start = nowMicros;
         call("second", Step.WRITE, put("y"), 507, error("storage_full"));

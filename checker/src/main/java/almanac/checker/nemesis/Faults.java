@@ -1,0 +1,156 @@
+package almanac.checker.nemesis;
+
+import almanac.checker.workload.Cluster.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+
+/** Makes a fault of processes, disks or S3, undoes it, and records it. */
+final class Faults {
+    /** The time in which a store node looks at all its files, under {@link Kind#settings}. */
+    private static final Duration SCRUB_PASS = Duration.ofSeconds(7);
+
+    private static final int DAMAGE_ROUNDS = 8;
+
+    private final Scene scene;
+    private final LocalCluster local;
+
+    Faults(Scene scene) {
+        this.scene = scene;
+        local = scene.local();
+    }
+
+    void make(Kind kind) throws IOException, InterruptedException {
+        switch (kind) {
+            case S3_DOWN -> disturbS3(kind, S3Relay.Mode.DOWN);
+            case S3_FROZEN -> disturbS3(kind, S3Relay.Mode.FROZEN);
+            case S3_CUTS -> disturbS3(kind, S3Relay.Mode.CUTS);
+            case S3_THROTTLED -> disturbS3(kind, S3Relay.Mode.THROTTLED);
+            case DAMAGE_POINTER -> damagePointer();
+            default -> make(kind, victims(kind));
+        }
+    }
+
+    void make(Kind kind, List<Node> victims) throws IOException, InterruptedException {
+        if (victims.equals(local.cluster().nodes())) {
+            kind = Kind.KILL_ALL;
+        }
+        Node victim = victims.getFirst();
+        Path saved = victim.folder().resolveSibling(victim.id() + ".saved");
+        if (kind == Kind.ROLL_BACK) {
+            local.signal(victim, "STOP");
+            local.run(List.of("cp", "-a", victim.folder().toString(), saved.toString()));
+            local.signal(victim, "CONT");
+            scene.sleep(2000, 6000);
+        } else if (kind == Kind.KILL_AT_COMMIT || kind == Kind.PAUSE_AT_COMMIT) {
+            boolean aimed = scene.workload().awaitCommit(Duration.ofSeconds(20));
+            scene.sleep(0, 200);
+            kind = aimed ? kind : kind == Kind.KILL_AT_COMMIT ? Kind.KILL : Kind.PAUSE;
+        }
+        long start = scene.nowMicros();
+        switch (kind) {
+            case PAUSE, PAUSE_AT_COMMIT -> pause(victim, 2500, 5000);
+            case LONG_PAUSE -> pause(victim, 10_000, 45_000);
+            case DAMAGE_COPY -> damage(victim.folder().resolve("copies"));
+            case DAMAGE_STORE -> damage(victim.folder().resolve("store"));
+            case DAMAGE_POINTER -> damage(victim.folder().resolve("pointer"));
+            default -> restart(kind, victims, saved);
+        }
+        scene.note(kind.label(), victims, start);
+        if (kind.damagesStore() && victim.roles().contains("store")) {
+            // Damage that nobody has seen yet would make the next fault a second one.
+            scene.awaitWhole(false);
+            Thread.sleep(SCRUB_PASS);
+        }
+    }
+
+    private List<Node> victims(Kind kind) {
+        return switch (kind) {
+            case KILL_ALL -> local.cluster().nodes();
+            case POINTERS_DOWN -> local.cluster().withRole("pointer");
+            case STORES_DOWN -> local.cluster().withRole("store");
+            case EMPTY, ROLL_BACK -> oneOf("pointer", "pointer", "store", "store", "serve");
+            case FLIP -> oneOf("pointer", "store", "serve");
+            case DAMAGE_COPY -> oneOf("serve");
+            case DAMAGE_STORE -> oneOf("store");
+            case KILL_AT_COMMIT, PAUSE_AT_COMMIT ->
+                oneOf("build", "build", "build", "commit", "serve", "pointer", "store");
+            default -> oneOf("pointer", "store", "commit", "build", "serve");
+        };
+    }
+
+    private List<Node> oneOf(String... roles) {
+        return List.of(scene.oneOf(roles));
+    }
+
+    /**
+     * A running member hardly reads its files, so another then has to catch up, perhaps from them. Last the member starts
+     * from them, alone or with all the others, which also leaves no damage for the next fault.
+     */
+    private void damagePointer() throws IOException, InterruptedException {
+        List<Node> members = local.cluster().withRole("pointer");
+        Node victim =
+                scene.random().nextBoolean() ? local.pointerLeader().orElse(members.getFirst()) : scene.pick(members);
+        Node other =
+                scene.pick(members.stream().filter(node -> !node.equals(victim)).toList());
+        make(Kind.DAMAGE_POINTER, List.of(victim));
+        make(scene.pick(List.of(Kind.PAUSE, Kind.KILL)), List.of(other));
+        scene.awaitWhole(false);
+        make(Kind.DAMAGE_POINTER, List.of(victim));
+        if (scene.random().nextBoolean()) {
+            make(Kind.POINTERS_DOWN, members);
+        } else {
+            make(Kind.KILL, List.of(victim));
+        }
+    }
+
+    private void disturbS3(Kind kind, S3Relay.Mode mode) throws InterruptedException {
+        S3Relay relay = local.s3().orElseThrow();
+        long start = scene.nowMicros();
+        relay.set(mode);
+        scene.sleep(8000, scene.random().nextInt(4) == 0 ? 45_000 : 14_000);
+        scene.note(kind.label(), List.of(), start);
+        relay.set(S3Relay.Mode.WHOLE);
+    }
+
+    private void pause(Node node, int leastMillis, int mostMillis) throws IOException, InterruptedException {
+        local.signal(node, "STOP");
+        scene.sleep(leastMillis, mostMillis);
+        local.signal(node, "CONT");
+    }
+
+    /** Again and again, so that files which the node has just fetched or verified are hit too. */
+    private void damage(Path folder) throws IOException, InterruptedException {
+        if (!Files.isDirectory(folder)) {
+            throw new IOException("There is no " + folder + " to damage. Has a node's layout changed?");
+        }
+        for (int round = 0; round < DAMAGE_ROUNDS; round++) {
+            Damage.inflict(folder, new Random(scene.random().nextLong()));
+            scene.sleep(300, 900);
+        }
+    }
+
+    private void restart(Kind kind, List<Node> victims, Path saved) throws IOException, InterruptedException {
+        local.kill(victims);
+        Path folder = victims.getFirst().folder();
+        switch (kind) {
+            case EMPTY -> {
+                local.run(List.of("rm", "-r", folder.toString()));
+                Files.createDirectory(folder);
+            }
+            case ROLL_BACK -> {
+                local.run(List.of("rm", "-r", folder.toString()));
+                Files.move(saved, folder);
+            }
+            case FLIP -> Damage.inflict(folder, new Random(scene.random().nextLong()));
+            case POINTERS_DOWN, STORES_DOWN -> scene.sleep(7000, 9000); // Long enough for copies to turn stale.
+            default -> scene.sleep(0, 1500);
+        }
+        for (Node node : victims) {
+            local.start(node);
+        }
+    }
+}
