@@ -12,8 +12,8 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ObjectRules;
 import almanac.server.store.Threads;
+import almanac.server.store.UnpackingStore;
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,8 +34,8 @@ public final class CompressingStore implements ClosableObjectStore {
     /** Unpacking this much takes too little time to be worth a change of thread. */
     private static final int LIGHT_BYTES = Frames.BLOCK_BYTES;
 
-    private static final int CACHE_BYTES = 16 << 20;
-    private static final int CACHE_ENTRY_BYTES = 256;
+    /** Up to here the plain bytes are fewer than a frame's. */
+    private static final int FEW_BYTES = Frames.BLOCK_BYTES / 4;
 
     private final ClosableObjectStore store;
     private final boolean compresses;
@@ -45,11 +45,7 @@ public final class CompressingStore implements ClosableObjectStore {
     /** Not Caffeine's asynchronous cache, which logs every load that fails. */
     private final Map<Reading, CompletableFuture<Frames>> reading = new ConcurrentHashMap<>();
 
-    private final Cache<String, Frames> tables = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(CACHE_BYTES)
-            .<String, Frames>weigher((_, frames) -> CACHE_ENTRY_BYTES + Integer.BYTES * frames.blocks())
-            .build();
+    private final Cache<String, Frames> tables = Frames.newCache();
 
     private record Reading(String name, Lane lane) {}
 
@@ -84,6 +80,18 @@ public final class CompressingStore implements ClosableObjectStore {
             return store.get(name, offset, length, lane);
         }
         ObjectRules.checkRange(name, offset, length);
+        if (compresses && length <= FEW_BYTES && store instanceof UnpackingStore nodes) {
+            // Reading the frames here tells a bad range from a damaged file, and works with an earlier release's node.
+            return nodes.getUnpacked(name, (int) offset, length, lane)
+                    .exceptionallyCompose(
+                            failure -> AlmanacException.unwrap(failure) instanceof IllegalArgumentException
+                                    ? unpackHere(name, offset, length, lane)
+                                    : failedFuture(failure));
+        }
+        return unpackHere(name, offset, length, lane);
+    }
+
+    private CompletableFuture<byte[]> unpackHere(String name, long offset, int length, Lane lane) {
         return withTable(name, lane, frames -> {
             if (frames.equals(Frames.NONE)) {
                 return store.get(name, offset, length, lane);
@@ -92,8 +100,8 @@ public final class CompressingStore implements ClosableObjectStore {
                 throw ObjectRules.outside(name, offset, length);
             }
             int from = (int) offset;
-            int start = frames.offset(from / Frames.BLOCK_BYTES);
-            int end = frames.offset(Math.ceilDiv(from + length, Frames.BLOCK_BYTES));
+            int start = frames.start(from);
+            int end = frames.end(from + length);
             return store.get(name, start, end - start, lane)
                     .thenCompose(bytes -> Threads.submit(
                             length <= LIGHT_BYTES ? Runnable::run : unpackers,

@@ -3,6 +3,8 @@ package almanac.server.compress;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import almanac.format.CorruptFileException;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -24,17 +26,20 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public final class Frames {
-    static final int HEADER_BYTES = 6;
+    public static final int HEADER_BYTES = 6;
     /** Larger blocks compress no better, and cost a small read more. */
     static final int BLOCK_BYTES = 32 << 10;
     /** Zstandard stores a block that it can't shrink, behind a few bytes of header. */
     static final int MAX_FRAME_BYTES = BLOCK_BYTES + 1024;
 
     /** Stands for an object that isn't compressed. */
-    static final Frames NONE = new Frames(0, new int[1]);
+    public static final Frames NONE = new Frames(0, new int[1]);
 
     static final byte MAGIC = 'Z';
     private static final byte FORMAT_VERSION = 1;
+
+    private static final int CACHE_BYTES = 16 << 20;
+    private static final int CACHE_ENTRY_BYTES = 256;
 
     private final int plainBytes;
     /** Where each frame starts, and then where the last one ends. */
@@ -43,6 +48,14 @@ public final class Frames {
     private Frames(int plainBytes, int[] offsets) {
         this.plainBytes = plainBytes;
         this.offsets = offsets;
+    }
+
+    public static <K> Cache<K, Frames> newCache() {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(CACHE_BYTES)
+                .<K, Frames>weigher((_, frames) -> CACHE_ENTRY_BYTES + Integer.BYTES * frames.blocks())
+                .build();
     }
 
     /** Returns {@code plain} itself unless an eighth of it can be saved. */
@@ -72,7 +85,7 @@ public final class Frames {
     }
 
     /** Given an object's first {@link #HEADER_BYTES}, how many {@link #read} needs; 0 if it isn't compressed. */
-    static int prefixBytes(byte[] header) {
+    public static int prefixBytes(byte[] header) {
         if (header[0] != MAGIC) {
             return 0;
         }
@@ -83,7 +96,7 @@ public final class Frames {
         return prefixBytes(plainBytes);
     }
 
-    static Frames read(byte[] prefix) {
+    public static Frames read(byte[] prefix) {
         ByteBuffer bytes = ByteBuffer.wrap(prefix).order(LITTLE_ENDIAN);
         if (bytes.getInt(prefix.length - Integer.BYTES) != checksum(prefix)) {
             throw new CorruptFileException("a compressed file's table fails its checksum");
@@ -95,7 +108,7 @@ public final class Frames {
         return new Frames(bytes.getInt(2), offsets);
     }
 
-    int plainBytes() {
+    public int plainBytes() {
         return plainBytes;
     }
 
@@ -108,12 +121,22 @@ public final class Frames {
         return offsets[block];
     }
 
+    /** Where the frame that holds a plain byte starts. */
+    public int start(int from) {
+        return offsets[from / BLOCK_BYTES];
+    }
+
+    /** Where the frames that hold the bytes before a plain offset end. */
+    public int end(int to) {
+        return offsets[Math.ceilDiv(to, BLOCK_BYTES)];
+    }
+
     int plainBytes(int block) {
         return Math.min(BLOCK_BYTES, plainBytes - block * BLOCK_BYTES);
     }
 
     /** A range of the plain bytes. {@code frames} starts with the frame that holds the range's first byte. */
-    byte[] range(byte[] frames, int from, int length) {
+    public byte[] range(byte[] frames, int from, int length) {
         byte[] range = new byte[length];
         byte[] plain = new byte[BLOCK_BYTES];
         int first = from / BLOCK_BYTES;

@@ -26,14 +26,19 @@ final class LocalReads {
     }
 
     private final Catalog catalog;
+    private final UnpackedReads unpacked;
     private final Map<String, Stored> corrupt = new ConcurrentHashMap<>();
     private final AtomicLong corruptFound = new AtomicLong();
 
     LocalReads(Catalog catalog) {
         this.catalog = catalog;
+        this.unpacked = new UnpackedReads(catalog, this);
     }
 
     Wire.Answer range(Wire.Range range) {
+        if (range.plainOffset() >= 0) {
+            return unpacked.range(range.name(), range.plainOffset(), range.length());
+        }
         return read(range.name(), (seal, channel, start) -> {
             if (range.offset() == Wire.Range.SEALED && seal.length() <= Stored.MAX_SMALL_BYTES) {
                 ByteBuffer sealed = Disk.read(channel, start, seal.sealedBytes());

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * The store nodes of a cluster, as one {@link ObjectStore}. No call blocks. Futures complete on the store's own
  * threads, so what depends on them must not block either. A bad name or range is an {@link IllegalArgumentException}.
  */
-public final class ReplicatedObjectStore implements ClosableObjectStore {
+public final class ReplicatedObjectStore implements UnpackingStore {
     private final Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
@@ -74,6 +74,12 @@ public final class ReplicatedObjectStore implements ClosableObjectStore {
                             .thenAccept(piece -> System.arraycopy(piece, 0, whole, start, piece.length)));
         }
         return CompletableFuture.allOf(pieces.toArray(CompletableFuture[]::new)).thenApply(done -> whole);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> getUnpacked(String name, int offset, int length, Lane lane) {
+        ObjectRules.checkRange(name, offset, length);
+        return (lane == Lane.PROMPT ? promptReads : bulkReads).get(Wire.Range.unpacked(name, offset, length));
     }
 
     @Override

@@ -44,6 +44,16 @@ final class Wire {
     record Range(String name, int offset, int length) {
         /** The offset that asks for the whole of a small object, with its seal. */
         static final int SEALED = -1;
+
+        /** Offsets below {@link #SEALED} count down through the plain bytes of a data file that may be compressed. */
+        static Range unpacked(String name, int plainOffset, int length) {
+            return new Range(name, SEALED - 1 - plainOffset, length);
+        }
+
+        /** Negative unless this is an {@link #unpacked} range. */
+        int plainOffset() {
+            return SEALED - 1 - offset;
+        }
     }
 
     record Answer(Found found, ByteBuffer bytes) {}
