@@ -16,9 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The files that a serving node has at hand, each for as long as some view or staging uses it. */
 final class OpenFiles {
-    /** Smaller files live on the heap, since a process may have only some 65,000 maps. */
-    private static final int MAP_MULTIPLE = 4;
-
+    /** A process may have only some 65,000. Files beyond these live on the heap, as small ones do. */
     private static final int MAX_MAPS = 40_000;
 
     /** Each that lacks the file costs a round trip, and each that has just frozen 2 s. */
@@ -124,7 +122,8 @@ final class OpenFiles {
     }
 
     private Open load(FileRef file, MappedFiles.Route route) {
-        if (file.length() < MAP_MULTIPLE * node.sizes().inlineBytes() || maps >= MAX_MAPS) {
+        // ZGC keeps arrays over 256 KiB in pages of 32 MiB, and a lookup that has to move one may wait for such a page.
+        if (file.length() < node.sizes().inlineBytes() || maps >= MAX_MAPS) {
             return new Open(read(file), false);
         }
         maps++;
