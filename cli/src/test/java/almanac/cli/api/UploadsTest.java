@@ -51,6 +51,21 @@ class UploadsTest extends ApiContract {
     }
 
     @Test
+    void largeFilesThatFollowEachOtherOnAConnectionStayApart() throws IOException {
+        String first = manyRows(60_000);
+        String second = manyRows(90_000);
+        Http builder = via("build-1");
+        String head = "POST %s/replace HTTP/1.1\r\nHost: here\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(table, builder.token(), second.length());
+        try (Wire wire = Wire.request(builder, "POST " + table + "/replace", "Content-Length: " + first.length())) {
+            wire.send(first + head + second);
+            assertHas(wire.reply().ok(), "{'version':1,'rows':60000}");
+            assertHas(wire.reply().ok(), "{'version':2,'rows':90000}");
+        }
+        assertThat(rows().equals(second.lines().skip(1).sorted().toList())).isTrue();
+    }
+
+    @Test
     void partsAreResentListedAndCommitted() {
         String upload = open("");
         http.put(upload + "/parts/2", "sku,price\nb,0\n").ok();

@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 final class Http1Guard extends ChannelDuplexHandler {
     private final ScheduledFuture<?> idleCheck;
     private int unanswered;
+    private boolean inBody;
     private boolean used;
     private long unsentBytes;
 
@@ -74,6 +75,11 @@ final class Http1Guard extends ChannelDuplexHandler {
         });
     }
 
+    /** Whether what arrives next belongs to the one request that awaits its reply. */
+    boolean isInBodyOfOnlyRequest() {
+        return unanswered == 1 && inBody;
+    }
+
     private void closeIfIdle(ChannelPipeline pipeline) {
         long unsentNow = pipeline.channel().bytesBeforeWritable();
         boolean unread = unsentNow > 0 && unsentNow == unsentBytes;
@@ -112,6 +118,7 @@ final class Http1Guard extends ChannelDuplexHandler {
             request.headers().remove(HttpHeaderNames.UPGRADE);
             unanswered++;
         }
+        inBody = !(message instanceof LastHttpContent);
         context.fireChannelRead(message);
     }
 

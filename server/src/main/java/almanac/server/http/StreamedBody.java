@@ -4,12 +4,14 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.port.Body;
+import io.netty.buffer.ByteBuf;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A request's body as the engine reads it: in large pieces, and not much faster than it asks. State is the loop's. */
@@ -23,16 +25,13 @@ final class StreamedBody implements Body {
     /** A reader that has waited this long gets what there is. */
     private static final long GATHER_MILLIS = 250;
 
-    private static final byte[] NOTHING = {};
-
     private final Exchange exchange;
-    private final Deque<byte[]> ready = new ArrayDeque<>();
+    private final Deque<CompletableFuture<byte[]>> ready = new ArrayDeque<>();
     private final long timer;
     private final @Nullable CompletableFuture<Body> whole;
-    private long bytesToCome;
     private int pieceBytes = FIRST_PIECE_BYTES;
-    private byte[] piece = NOTHING;
-    private int filled;
+    private Piece piece = new Piece();
+    private @Nullable LentChunks lent;
     private boolean asked;
     private boolean ended;
     private @Nullable AlmanacException failure;
@@ -42,7 +41,7 @@ final class StreamedBody implements Body {
     /** Nothing is invited until the engine first asks for a piece: by then the upload's base is recorded. */
     StreamedBody(Exchange exchange) {
         this.exchange = exchange;
-        bytesToCome = exchange.contentLength();
+        long bytesToCome = exchange.contentLength();
         Limits.checkUpload(/* rows= */ 0, bytesToCome);
         timer = exchange.context.owner().setPeriodic(GATHER_MILLIS, _ -> tick());
         exchange.onReply(() -> fail(cut()));
@@ -92,23 +91,17 @@ final class StreamedBody implements Body {
         return Optional.ofNullable(whole);
     }
 
-    private void add(Buffer chunk) {
-        for (int from = 0; from < chunk.length() && failure == null; ) {
-            if (piece.length == 0) {
-                piece = new byte[(int) (bytesToCome > 0 ? Math.min(bytesToCome, pieceBytes) : pieceBytes)];
-            }
-            int length = Math.min(chunk.length() - from, piece.length - filled);
-            chunk.getBytes(from, from + length, piece, filled);
-            from += length;
-            filled += length;
-            bytesToCome -= length;
-            if (filled == piece.length) {
-                ready.add(piece);
-                piece = NOTHING;
-                filled = 0;
-                pieceBytes = Math.min(4 * pieceBytes, MAX_PIECE_BYTES);
-            }
+    private void add(Buffer received) {
+        if (failure != null) {
+            return;
         }
+        ByteBuf chunk = lent == null ? ((BufferInternal) received).unwrap() : lent.redeem(received);
+        if (piece.bytes() + chunk.readableBytes() > pieceBytes) {
+            takeWhatThereIs();
+            pieceBytes = Math.min(4 * pieceBytes, MAX_PIECE_BYTES);
+            lent = lent == null ? new LentChunks(exchange.request) : lent;
+        }
+        piece.add(chunk);
         deliver();
         if (ready.size() >= PIECES_AHEAD) {
             exchange.request.pause();
@@ -118,9 +111,8 @@ final class StreamedBody implements Body {
     private void end() {
         ended = true;
         takeWhatThereIs();
-        piece = NOTHING;
-        if (whole != null && !asked && failure == null && bytesToCome == 0) {
-            whole.complete(Body.of(ready.element()));
+        if (whole != null && !asked && failure == null && ready.size() == 1) {
+            whole.complete(Body.of(ready.element().join()));
         }
         deliver();
     }
@@ -139,9 +131,11 @@ final class StreamedBody implements Body {
     }
 
     private void takeWhatThereIs() {
-        if (filled > 0) {
-            ready.add(Arrays.copyOf(piece, filled));
-            filled = 0;
+        if (piece.bytes() > 0) {
+            // One loop receives the whole file, so it leaves the copying to others.
+            Executor copier = piece.bytes() > FIRST_PIECE_BYTES ? exchange.capacity.workers() : Runnable::run;
+            ready.add(CompletableFuture.supplyAsync(piece::join, copier));
+            piece = new Piece();
         }
     }
 
@@ -151,8 +145,11 @@ final class StreamedBody implements Body {
         if (failure == null && !ended) {
             failure = cause;
             ready.clear();
-            piece = NOTHING;
-            filled = 0;
+            piece.release();
+            piece = new Piece();
+            if (lent != null) {
+                lent.close();
+            }
             deliver();
         }
     }
@@ -165,8 +162,12 @@ final class StreamedBody implements Body {
         reader = null;
         if (failure != null) {
             waiting.completeExceptionally(failure);
+        } else if (ready.isEmpty()) {
+            waiting.complete(new byte[0]);
         } else {
-            waiting.complete(ready.isEmpty() ? NOTHING : ready.remove());
+            ready.remove()
+                    .handle((bytes, broken) ->
+                            broken == null ? waiting.complete(bytes) : waiting.completeExceptionally(broken));
         }
     }
 }
