@@ -15,6 +15,9 @@ import java.util.stream.Collectors;
 
 /** The one place that decides a node's command line: its JVM's options, by role and by the size of the machine. */
 public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> environment) {
+    /** More than a committer's heap reaches in a storm of uploads. */
+    private static final long TOUCHED_MEGABYTES = 2048;
+
     private static final List<String> EVERY_NODE = List.of(
             // The engine's tasks are virtual threads that rely on sharing one carrier.
             "-Djdk.virtualThreadScheduler.parallelism=1",
@@ -58,6 +61,13 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         // The JVM refuses two collectors, so the operator's choice has to displace ours.
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(tuning(node, isCrowded(cluster, node)));
+        }
+        // On a virtual machine, the thread that grows the heap can stand still for 100 to 500 ms. A cluster on one
+        // machine is spared this, since its nodes would take that memory all together.
+        boolean sizedByOperator = added.stream().anyMatch(option -> option.matches("-Xm[sx].*|-XX:\\w+HeapSize=.*"));
+        if (cluster.spansHosts() && !onlyBuilds(node) && !isCrowded(cluster, node) && !sizedByOperator) {
+            options.add("-Xms" + Math.min(heapMegabytes / 2, TOUCHED_MEGABYTES) + "m");
+            options.add("-XX:+AlwaysPreTouch");
         }
         options.addAll(added);
         return options;

@@ -3,10 +3,14 @@ package almanac.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NodeLaunchTest {
@@ -43,6 +47,31 @@ class NodeLaunchTest {
                 .containsSubsequence("-Xmx16384m", "-Xmx1g", "-Xmx2g")
                 .doesNotContain("-XX:+UseZGC");
         assertThat(command(launch, "serve-1")).contains("-Xmx1g").doesNotContain("-Xmx2g");
+    }
+
+    @Test
+    void onSeparateMachinesHeapsAreTouchedAtTheStartUnlessTheOperatorSizesThem() {
+        NodeConfig committer = new NodeConfig(
+                "commit-1",
+                List.of(Role.COMMIT),
+                URI.create("http://work1:7400"),
+                "commit-1",
+                null,
+                null,
+                null,
+                null,
+                null);
+        ClusterConfig spread = new ClusterConfig(
+                Path.of("/cluster"),
+                Stream.concat(CLUSTER.nodes().stream().filter(node -> !node.has(Role.COMMIT)), Stream.of(committer))
+                        .toList(),
+                Map.of());
+        NodeLaunch launch = new NodeLaunch(4, 16 << 10, Map.of());
+        assertThat(launch.command(spread, committer))
+                .containsSubsequence("-Xms128m", "-Xms2048m", "-XX:+AlwaysPreTouch");
+        assertThat(command(new NodeLaunch(32, 128 << 10, Map.of()), "commit-1")).doesNotContain("-XX:+AlwaysPreTouch");
+        assertThat(new NodeLaunch(4, 16 << 10, Map.of("ALMANAC_JAVA_OPTIONS", "-Xmx1g")).command(spread, committer))
+                .doesNotContain("-Xms2048m");
     }
 
     @Test
