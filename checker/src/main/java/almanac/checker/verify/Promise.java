@@ -8,6 +8,7 @@ public enum Promise {
     ONE_OUTCOME("A key gives the same outcome every time, from any node"),
     KEY_REUSE("Another request under a used key is refused"),
     REFUSALS("A refusal was true at some moment of its request"),
+    CLEAR_ERRORS("A request that meets a fault is told the cause, and never gets 500"),
     CONDITIONS("Patches and conditional edits commit only on the row that they require"),
     UPLOAD_CONFLICTS("No upload commits over another, a drop, or edits that it was to refuse"),
     UPLOAD_COUNTS("An upload's reply counts its rows and the edits that it met"),

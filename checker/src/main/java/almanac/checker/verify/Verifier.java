@@ -52,6 +52,7 @@ public final class Verifier {
         }
         for (Call call : calls) {
             if (call.status() >= 500 || call.status() == 429) {
+                report.check(Promise.CLEAR_ERRORS, call.status() != 500, call::toString);
                 report.saw("replies: " + call.status() + " " + call.code());
             }
         }

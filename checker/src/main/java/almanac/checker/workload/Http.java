@@ -36,7 +36,11 @@ public final class Http implements AutoCloseable {
 
         /** Only the library's word that nothing was written settles a call. */
         static Reply thrown(AlmanacClientException failure) {
-            int status = failure instanceof RefusedException ? failure.problem().status() : 0;
+            int status = 0;
+            if (failure instanceof RefusedException) {
+                // Over RESP a refusal has only its code.
+                status = failure.problem().status() > 0 ? failure.problem().status() : Resp.status(failure.code());
+            }
             return of(status, Map.of("error", Map.of("code", failure.code(), "message", failure.toString())));
         }
 

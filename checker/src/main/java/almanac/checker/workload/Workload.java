@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -30,6 +32,8 @@ import java.util.stream.IntStream;
 
 /** Uses a few tables of a new tenant until it is told to finish. The seed fixes its choices, but not their timing. */
 public final class Workload implements AutoCloseable {
+    private static final long LATE_LANDING_MICROS = 15_000_000;
+
     private final Supplier<Cluster> cluster;
     private final Recorder recorder;
     private final Http http;
@@ -42,6 +46,7 @@ public final class Workload implements AutoCloseable {
     private final List<Clients> tables = new ArrayList<>();
     private volatile Schedule load = new Schedule();
     private volatile boolean spareCopies;
+    private final Queue<Long> openSingleCopies = new ConcurrentLinkedQueue<>();
     private final Semaphore commits = new Semaphore(0);
 
     private record Clients(Session session, Writes writes, Reader reader, Listings listings, Uploader uploader) {}
@@ -110,9 +115,13 @@ public final class Workload implements AutoCloseable {
         startLoad();
     }
 
-    /** Whether every table is to have at least two copies from now on. */
-    public void keepSpareCopies(boolean keep) {
+    /** Whether every table is to have at least two copies from now on. It waits out requests for one that may still land. */
+    public void keepSpareCopies(boolean keep) throws InterruptedException {
         spareCopies = keep;
+        while (keep
+                && openSingleCopies.stream().anyMatch(micros -> recorder.nowMicros() - micros < LATE_LANDING_MICROS)) {
+            Thread.sleep(100);
+        }
     }
 
     private void startLoad() {
@@ -179,8 +188,15 @@ public final class Workload implements AutoCloseable {
                 1 + random.nextInt(session.cluster().withRole("serve").size()));
         Message message = Message.of("PATCH", session.path(), Map.of("copies", copies))
                 .with("Authorization", "Bearer " + session.cluster().adminToken());
-        session.call(
+        Long start = recorder.nowMicros();
+        if (copies == 1) {
+            openSingleCopies.add(start);
+        }
+        Call call = session.call(
                 session.anyNode(random), "", Step.READ, new Request.Copies(copies), message, Duration.ofSeconds(3));
+        if (call.settled()) {
+            openSingleCopies.remove(start);
+        }
     }
 
     private void every(int meanMillis, int atOnce, Consumer<RandomGenerator> action) {

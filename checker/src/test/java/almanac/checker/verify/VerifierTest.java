@@ -249,6 +249,12 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void catchesAnInternalError() {
+        call("", Step.READ, new Request.Info(), 500, error("internal"));
+        assertThat(broken()).containsExactly(Promise.CLEAR_ERRORS);
+    }
+
+    @Test
     void onlyTheStoppingNodeMayTurnALookupAway() {
         long start = nowMicros;
         call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 503, error("unavailable"));
