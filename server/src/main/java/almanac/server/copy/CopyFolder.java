@@ -52,7 +52,7 @@ public final class CopyFolder implements MappedFiles {
     /** Unmapping holds up page faults, so the files of a large base go one at a time. */
     private static final long UNMAP_PAUSE_MILLIS = 10;
 
- private static final int BYTES_PER_PAUSE_MILLI = 256 << 10;
+    private static final int BYTES_PER_PAUSE_MILLI = 256 << 10;
 
     private static final long MAX_RESERVE_BYTES = 512 << 20;
 
@@ -122,7 +122,8 @@ public final class CopyFolder implements MappedFiles {
         Mapping closing = requireNonNull(mapped.remove(path));
         long now = System.nanoTime();
         long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, file.length() / BYTES_PER_PAUSE_MILLI);
- nextUnmapNanos = Math.max( nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis),
+        nextUnmapNanos = Math.max(
+                nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis),
                 now + TimeUnit.MILLISECONDS.toNanos(UNMAP_DELAY_MILLIS));
         upkeep.schedule(
                 () -> {

@@ -10,16 +10,19 @@ import almanac.server.store.ObjectRules;
 import almanac.server.store.Threads;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -38,6 +41,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private static final int MAX_KEYS_A_REQUEST = 1000;
     private static final int PIECE_BYTES = 256 << 10;
     private static final int STREAM_ATTEMPTS = 3;
+    private static final Executor IN_A_MOMENT = CompletableFuture.delayedExecutor(1, MILLISECONDS, Runnable::run);
     private static final long FULL_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
     private record Connections(S3Client client, ExecutorService threads, Duration patience) {
@@ -46,9 +50,21 @@ public final class S3ObjectStore implements ClosableObjectStore {
         }
     }
 
+    /** Keeps a failure of this node's disk from being taken for one of S3. */
+    @SuppressWarnings("serial")
+    private static final class SinkFailure extends RuntimeException {
+        final UncheckedIOException failure;
+
+        SinkFailure(UncheckedIOException failure) {
+            this.failure = failure;
+        }
+    }
+
     private final String bucket;
     private final Connections prompt;
     private final Connections bulk;
+    private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
+    private final JoinedGets bulkGets = joinedGets(Lane.BULK);
     private volatile long fullAtNanos = System.nanoTime() - FULL_FOR_NANOS;
 
     S3ObjectStore(S3Settings settings) {
@@ -73,21 +89,9 @@ public final class S3ObjectStore implements ClosableObjectStore {
     @Override
     public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
         ObjectRules.checkRange(name, offset, length);
-        return call(lane, name, client -> {
-            if (length == 0) {
-                return emptyRange(client, name, offset, lane);
-            }
-            byte[] bytes = client.getObjectAsBytes(get -> get.bucket(bucket)
-                            .key(name)
-                            .range("bytes=" + offset + "-" + (offset + length - 1))
-                            .overrideConfiguration(limit(lane)))
-                    .asByteArrayUnsafe();
-            // S3 shortens a range that runs past the end.
-            if (bytes.length != length) {
-                throw ObjectRules.outside(name, offset, length);
-            }
-            return bytes;
-        });
+        return length == 0
+                ? call(lane, name, client -> emptyRange(client, name, offset, lane))
+                : (lane == Lane.PROMPT ? promptGets : bulkGets).get(name, offset, length);
     }
 
     @Override
@@ -167,6 +171,24 @@ public final class S3ObjectStore implements ClosableObjectStore {
         }
     }
 
+    /** S3 shortens a range that runs past the end. */
+    private JoinedGets joinedGets(Lane lane) {
+        return new JoinedGets(
+                IN_A_MOMENT,
+                (name, offset, length) -> call(lane, name, client -> {
+                    ResponseBytes<GetObjectResponse> reply = client.getObjectAsBytes(get -> get.bucket(bucket)
+                            .key(name)
+                            .range("bytes=" + offset + "-" + (offset + length - 1))
+                            .overrideConfiguration(limit(lane)));
+                    byte[] bytes = reply.asByteArrayUnsafe();
+                    String range = "bytes " + offset + "-" + (offset + bytes.length - 1) + "/";
+                    if (!String.valueOf(reply.response().contentRange()).startsWith(range)) {
+                        throw ErrorCode.UNAVAILABLE.because("S3 sent other bytes of " + name + " than were asked for");
+                    }
+                    return bytes;
+                }));
+    }
+
     /** HTTP has no empty range. A listing, unlike HEAD, tells a missing key from a missing bucket. */
     private byte[] emptyRange(S3Client client, String name, long offset, Lane lane) {
         S3Object object = client
@@ -188,13 +210,19 @@ public final class S3ObjectStore implements ClosableObjectStore {
                 client.getObject(get -> get.bucket(bucket).key(name).checksumMode(ChecksumMode.ENABLED));
         try {
             if (body.response().contentLength() != length) {
+                // This fails if the reply was cut in the middle of that number.
+                var _ = body.read();
                 throw ObjectRules.outside(name, 0, length);
             }
             byte[] piece = new byte[(int) Math.clamp(length, 1, PIECE_BYTES)];
             long position = 0;
             // The SDK compares the checksum when it reaches the end.
             for (int read; (read = body.readNBytes(piece, 0, piece.length)) > 0; position += read) {
-                sink.accept(position, ByteBuffer.wrap(piece, 0, read));
+                try {
+                    sink.accept(position, ByteBuffer.wrap(piece, 0, read));
+                } catch (UncheckedIOException e) {
+                    throw new SinkFailure(e);
+                }
             }
             body.close();
         } catch (IOException | RuntimeException e) {
@@ -241,7 +269,9 @@ public final class S3ObjectStore implements ClosableObjectStore {
                 fullAtNanos = System.nanoTime();
                 yield ErrorCode.STORAGE_FULL.because("the bucket is full; drop tables or raise its quota");
             }
-            case SdkException _, TimeoutException _ -> unavailable(failure);
+            case SinkFailure e -> e.failure;
+            // The SDK lets a body of XML that breaks off through as it is.
+            case SdkException _, TimeoutException _, UncheckedIOException _ -> unavailable(failure);
             default -> failure;
         };
     }

@@ -54,6 +54,7 @@ record S3Settings(URI endpoint, Region region, String bucket, AwsCredentials cre
                 // Named, since the "auto" mode would ask the instance metadata service.
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(client -> client.retryStrategy(RetryMode.STANDARD)
+                        .addExecutionInterceptor(new WholeReplies())
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .maxConnections(connections)

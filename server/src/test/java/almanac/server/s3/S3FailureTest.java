@@ -12,15 +12,20 @@ import almanac.engine.port.ObjectStore.Listed;
 import almanac.server.store.StoreCluster;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +92,41 @@ class S3FailureTest {
     }
 
     @Test
+    void aReplyThatIsCutAmongItsHeadersIsNotAnEmptyOne() throws IOException {
+        for (String end :
+                List.of("Accept-Ranges: byt", "Content-Length: ", "Content-Length: 1", "Transfer-Encoding: ch")) {
+            try (ServerSocket cutting =
+                    new ServerSocket(StoreCluster.freePort(), 50, InetAddress.getLoopbackAddress())) {
+                Thread.startVirtualThread(() -> answerAll(cutting, "HTTP/1.1 200 OK\r\n" + end));
+                Map<String, String> there = new HashMap<>(settings);
+                there.put("s3_endpoint", "http://127.0.0.1:" + cutting.getLocalPort());
+                try (S3ObjectStore cut = new S3ObjectStore(S3Settings.of(there, KEYS))) {
+                    Stream.of(
+                                    cut.list("", "", 10),
+                                    cut.get("object", 0, 5, BULK),
+                                    cut.get("object", 0, 0, BULK),
+                                    cut.stream("object", 5, (position, piece) -> {}))
+                            .toList()
+                            .forEach(call -> assertFails(call, "unavailable"));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aListingWithoutABodyIsAskedForAgain() {
+        answer(200, "");
+        answer(200, page("<IsTruncated>false</IsTruncated><Contents><Key>a</Key><Size>3</Size></Contents>"));
+        assertThat(store.list("", "", 10).join()).containsExactly(new Listed("a", 3));
+    }
+
+    @Test
+    void aWholeObjectIsNotTakenForARange() {
+        answer(200, "whole");
+        assertFails(store.get("object", 2, 2, BULK), "unavailable");
+    }
+
+    @Test
     void aKeyThatWasNotDeletedFailsTheDelete() {
         answer(200, "<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error></DeleteResult>");
         assertFails(store.delete(List.of("a", "b")), "unavailable: S3 did not delete a");
@@ -129,6 +169,19 @@ class S3FailureTest {
             assertThatThrownBy(() -> S3Settings.of(fewer, KEYS)).hasMessageContaining(name);
         }
         assertThatThrownBy(() -> S3Settings.of(settings, Map.of())).hasMessageContaining("AWS_ACCESS_KEY_ID");
+    }
+
+    private static void answerAll(ServerSocket server, String reply) {
+        while (!server.isClosed()) {
+            try (Socket socket = server.accept()) {
+                var _ = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                        .lines()
+                        .anyMatch(String::isEmpty);
+                socket.getOutputStream().write(reply.getBytes(UTF_8));
+            } catch (IOException _) {
+                // The test has closed the server.
+            }
+        }
     }
 
     private static String page(String inside) {
