@@ -161,6 +161,11 @@ public final class Almanac {
         return new Placement(transport.json(Call.get("/v1/placement").option("table", table)));
     }
 
+    /** Only the tables whose nodes have changed after an earlier reply's {@code revision}, or with 0 all. */
+    Placement placementSince(long revision) {
+        return new Placement(transport.json(Call.get("/v1/placement").option("since", revision)));
+    }
+
     /** Nodes, disks, lag and running workflows. Needs the admin token. */
     public JsonNode status() {
         return transport.json(Call.get("/v1/status").lengthy());

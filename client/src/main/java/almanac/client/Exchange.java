@@ -159,6 +159,9 @@ final class Exchange {
         if (response.isRefusal()) {
             throw refusal(response.problem());
         }
+        if (response.json().at("/error/stopping").asBoolean(false)) {
+            attempt.node().suspect();
+        }
         mayHaveLanded = true;
         retryAfter(response.problem(), response.retryAfterNanos());
         // Seconds won't empty a disk, nor bring a version that two copies have already waited for.

@@ -101,10 +101,10 @@ final class Lane {
             if (link == null || link.isDueForReconnect()) {
                 links.put(target, new Link(this, target, loop, token, tls, link != null));
             } else if (link.isReady() && !lookup.sentOn.contains(link) && !lookup.asked.contains(target)) {
-                if (!link.isOnProbation()) {
+                if (!link.isOnProbation(route)) {
                     return link;
                 }
-                lastResort = lastResort == null ? link : lastResort;
+                lastResort = lastResort == null || link.cameBackBefore(lastResort) ? link : lastResort;
             } else if (lookup.lastProblem == null) {
                 lookup.lastProblem = link.failure();
             }

@@ -27,7 +27,9 @@ final class Link extends ChannelInboundHandlerAdapter {
     private static final int GREETING_COMMANDS = 2;
     private static final long GREETING_MILLIS = 2000;
     private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long PROBATION_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long FIRST_RETURN_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long LAST_RETURN_NANOS = TimeUnit.SECONDS.toNanos(25);
+    private static final long WATCHED_NANOS = TimeUnit.SECONDS.toNanos(40);
 
     private enum State {
         /** A frozen process still accepts connections, so no lookup is sent before the greeting is answered. */
@@ -38,7 +40,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         CLOSED
     }
 
-    private record Sent(PendingLookup lookup, long atNanos) {}
+    private record Sent(PendingLookup lookup, long atNanos, long atTick) {}
 
     private final Lane lane;
     private final Routes.Target target;
@@ -49,6 +51,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     private State state = State.GREETING;
     private int greetingsOwed = GREETING_COMMANDS;
     private @Nullable ByteBuf unflushed;
+    private long ticks;
     private int silentTicks;
     private long greetedAtNanos;
     private long closedAtNanos;
@@ -118,9 +121,17 @@ final class Link extends ChannelInboundHandlerAdapter {
         return state == State.READY;
     }
 
-    /** A node that has just come back may still be loading its copies, and would answer slowly through other nodes. */
-    boolean isOnProbation() {
-        return replacesOne && System.nanoTime() - greetedAtNanos < PROBATION_NANOS;
+    /** A node that has just come back has no compiled code and may still be loading, so its tables return bit by bit. */
+    boolean isOnProbation(Routes.Route route) {
+        return isNewerThan(FIRST_RETURN_NANOS + (long) (route.wariness * (LAST_RETURN_NANOS - FIRST_RETURN_NANOS)));
+    }
+
+    boolean cameBackBefore(Link other) {
+        return greetedAtNanos - other.greetedAtNanos < 0;
+    }
+
+    private boolean isNewerThan(long nanos) {
+        return replacesOne && System.nanoTime() - greetedAtNanos < nanos;
     }
 
     boolean isDueForReconnect() {
@@ -141,7 +152,7 @@ final class Link extends ChannelInboundHandlerAdapter {
         }
         lookup.command.writeTo(unflushed);
         lookup.sentOn.add(this);
-        owed.add(new Sent(lookup, System.nanoTime()));
+        owed.add(new Sent(lookup, System.nanoTime(), ticks));
     }
 
     private void flush() {
@@ -161,7 +172,10 @@ final class Link extends ChannelInboundHandlerAdapter {
         }
         long ageNanos = nowNanos - oldest.atNanos();
         silentTicks++;
-        if (state == State.READY && (silentTicks > Lane.TICKS_OF_PATIENCE || ageNanos > options.lateNanos())) {
+        ticks++;
+        // A node that has just come back may be slow without being silent.
+        long waitedTicks = isNewerThan(WATCHED_NANOS) ? ticks - oldest.atTick() : silentTicks;
+        if (state == State.READY && (waitedTicks > Lane.TICKS_OF_PATIENCE || ageNanos > options.lateNanos())) {
             state = State.OVERDUE;
             owed.forEach(sent -> lane.stopCountingOn(this, sent.lookup()));
         } else if (state == State.OVERDUE && ageNanos > options.deadline().toNanos()) {

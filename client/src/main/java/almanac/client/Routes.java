@@ -4,7 +4,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,12 +14,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
-/** The placement as last fetched. A thread of its own keeps it current, so no lookup waits for HTTP. Thread-safe. */
+/**
+ * The placement as last fetched. A thread of its own fetches what has changed, so no lookup waits for HTTP, and the
+ * routes of the other tables stay as they are. Thread-safe.
+ */
 final class Routes implements AutoCloseable {
     private static final long ROUND_MILLIS = 200;
-    private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long EARLY_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** With this many tables in doubt, one fetch of everything is cheaper than one for each. */
+    /** With this many tables in doubt, one fetch of all changes is cheaper than one for each. */
     private static final int MANY_DOUBTS = 32;
 
     private static final int MAX_DOUBTS = 100_000;
@@ -34,9 +36,14 @@ final class Routes implements AutoCloseable {
     /** Where one table's lookups go. They keep to one copy, as another may not have reached the version last seen. */
     static final class Route {
         final List<Target> targets;
+        /** From 0 to 1: how late this table returns to a node that has come back. */
+        final float wariness = ThreadLocalRandom.current().nextFloat();
+
+        private final List<String> holders;
         private volatile int preferred;
 
-        Route(List<Target> targets) {
+        private Route(List<String> holders, List<Target> targets) {
+            this.holders = holders;
             this.targets = targets;
             this.preferred = ThreadLocalRandom.current().nextInt(Math.max(1, targets.size()));
         }
@@ -57,14 +64,15 @@ final class Routes implements AutoCloseable {
 
     private final Almanac almanac;
     private final Set<TableName> doubts = ConcurrentHashMap.newKeySet();
-    /** Remembered, so that lookups in tables that don't exist can't keep the placement being fetched. */
-    private final Set<TableName> unplaced = new HashSet<>();
 
     private final ScheduledExecutorService thread;
-    private volatile Map<TableName, Route> routes = new ConcurrentHashMap<>();
+    /** With tables that don't exist too, so that lookups in them can't keep the placement being fetched. */
+    private final Map<TableName, Route> routes = new ConcurrentHashMap<>();
+
     private volatile List<Target> forwarders = List.of();
     private Map<String, Target> copies = Map.of();
     private long refreshedAtNanos;
+    private long revision;
 
     Routes(Almanac almanac) {
         this.almanac = almanac;
@@ -84,7 +92,7 @@ final class Routes implements AutoCloseable {
         if (doubts.size() < MAX_DOUBTS) {
             doubts.add(table);
         }
-        return new Route(forwarders);
+        return new Route(List.of(), forwarders);
     }
 
     private void keepCurrent() {
@@ -104,21 +112,27 @@ final class Routes implements AutoCloseable {
     private void refresh() {
         refreshedAtNanos = System.nanoTime();
         List<TableName> asked = List.copyOf(doubts);
-        Placement placement = almanac.placement();
+        Placement placement = almanac.placementSince(revision);
         learnNodes(placement);
-        Map<TableName, Route> fresh = new ConcurrentHashMap<>();
-        placement.tables().forEach((table, nodes) -> fresh.put(table, routeTo(nodes)));
-        if (unplaced.size() > MAX_DOUBTS) {
-            unplaced.clear();
+        Map<TableName, List<String>> changed = placement.tables();
+        if (revision == 0) {
+            routes.keySet().retainAll(changed.keySet());
         }
-        unplaced.addAll(asked);
-        unplaced.removeIf(fresh::containsKey);
-        unplaced.forEach(table -> fresh.put(table, new Route(forwarders)));
-        routes = fresh;
-        asked.forEach(doubts::remove);
+        Map<List<String>, Route> made = new HashMap<>();
+        changed.forEach((table, nodes) -> place(table, nodes, made));
+        for (TableName table : asked) {
+            if (!routes.containsKey(table)) {
+                place(table, List.of(), made);
+            }
+            doubts.remove(table);
+        }
+        // Changes don't tell of dropped tables, and a recovered cluster counts its revisions anew.
+        long reached = placement.json().path("revision").asLong(0);
+        boolean cluttered = routes.size() > placement.json().path("table_count").asLong(0) + 2L * MAX_DOUBTS;
+        revision = cluttered || reached < revision ? 0 : reached;
     }
 
-    /** A table that has no copies, or doesn't exist, is left to the forwarders until the next refresh. */
+    /** A table that has no copies, or doesn't exist, is left to the forwarders until it gets some. */
     private void fetch(TableName table) {
         List<String> nodes;
         try {
@@ -128,7 +142,7 @@ final class Routes implements AutoCloseable {
         } catch (RefusedException unreadable) {
             nodes = List.of();
         }
-        routes.put(table, routeTo(nodes));
+        place(table, nodes, new HashMap<>());
         doubts.remove(table);
     }
 
@@ -143,14 +157,34 @@ final class Routes implements AutoCloseable {
                 forwarding.add(new Target(node.id(), address, tls, true));
             }
         }
-        copies = direct;
-        forwarders = List.copyOf(forwarding);
+        if (!direct.equals(copies)) {
+            copies = direct;
+            forwarders = List.copyOf(forwarding);
+            Map<List<String>, Route> made = new HashMap<>();
+            routes.forEach((table, route) -> place(table, route.holders, made));
+        }
     }
 
-    private Route routeTo(List<String> nodes) {
+    /** Tables with the same holders share their lists, through {@code made}. A table stays with its copy if it can. */
+    private void place(TableName table, List<String> holders, Map<List<String>, Route> made) {
+        Route like = made.computeIfAbsent(holders, this::routeTo);
+        Route old = routes.get(table);
+        if (old == null || !old.holders.equals(holders) || !old.targets.equals(like.targets)) {
+            Route route = new Route(like.holders, like.targets);
+            int kept =
+                    old == null || old.targets.isEmpty() ? -1 : route.targets.indexOf(old.targets.get(old.preferred));
+            // A holder that is new takes its share.
+            if (kept >= 0 && old != null && old.targets.contains(route.targets.get(route.preferred))) {
+                route.preferred = kept;
+            }
+            routes.put(table, route);
+        }
+    }
+
+    private Route routeTo(List<String> holders) {
         List<Target> targets =
-                nodes.stream().map(copies::get).filter(Objects::nonNull).toList();
-        return new Route(targets.isEmpty() ? forwarders : targets);
+                holders.stream().map(copies::get).filter(Objects::nonNull).toList();
+        return new Route(holders, targets.isEmpty() ? forwarders : targets);
     }
 
     @Override

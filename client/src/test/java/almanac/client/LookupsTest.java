@@ -38,6 +38,8 @@ class LookupsTest {
 
     private String placementJson() {
         return Json.tree(Map.of(
+                        "revision",
+                        7,
                         "tables",
                         placement,
                         "nodes",
@@ -218,6 +220,25 @@ class LookupsTest {
         copies.get(0).kill();
         copies.get(1).kill();
         assertThat(answeringCopy(PRICES).id).isEqualTo("c");
+    }
+
+    @Test
+    void afterTheFirstFetchOnlyChangesAreAskedForAndOtherRoutesStay() {
+        lookups = almanac.openLookups(PATIENT);
+        FakeCopy before = answeringCopy(PRICES);
+        placement.clear();
+        placement.put("acme/hosts", List.of("a"));
+        // Many unknown tables bring the next refresh forward.
+        IntStream.range(0, 40)
+                .forEach(table -> lookups.getAsync(new Query(TableName.parse("acme/new" + table), List.of("k"))));
+
+        await(() -> answeringCopy(TableName.parse("acme/hosts")).id.equals("a"));
+
+        assertThat(answeringCopy(PRICES)).isSameAs(before);
+        assertThat(http.requests)
+                .extracting(FakeHttpNode.Request::target)
+                .filteredOn(target -> !target.contains("table="))
+                .startsWith("/v1/placement?since=0", "/v1/placement?since=7");
     }
 
     @Test

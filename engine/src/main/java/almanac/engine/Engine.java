@@ -20,6 +20,7 @@ import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.Uploads;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class Engine {
     private final @Nullable Committer committer;
     private final @Nullable Builder builder;
     private final @Nullable Copies copies;
+    private final Fitness fitness;
+    private final AtomicInteger callsInHand = new AtomicInteger();
+    private volatile boolean leaving;
 
     /** {@code sorter} is there if the node builds, and {@code disk} if it serves. */
     public Engine(Node node, String adminToken, @Nullable RowSorter sorter, @Nullable MappedFiles disk) {
@@ -60,6 +64,7 @@ public final class Engine {
         committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history) : null;
         copies = disk == null ? null : new Copies(node, disk);
         lookups = new Lookups(node, copies, rates);
+        fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         UploadLog log = new UploadLog(node, writes, quotas);
         builder = sorter == null
                 ? null
@@ -69,8 +74,7 @@ public final class Engine {
     /** Any thread. */
     public void start() {
         node.scheduler().start("start", () -> {
-            node.members()
-                    .start(new Fitness(node.scheduler(), node.catalog()), id -> Draining.includes(node.catalog(), id));
+            node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
             node.catalog().start();
             lookups.start();
             compactor.start();
@@ -95,12 +99,37 @@ public final class Engine {
 
     /** Answers a message that came through {@link Peers}. Any thread. */
     public CompletableFuture<byte[]> receive(byte[] message) {
-        return node.calls().receive(message);
+        CompletableFuture<byte[]> reply = node.calls().receive(message);
+        callsInHand.incrementAndGet();
+        return reply.whenComplete((_, _) -> callsInHand.decrementAndGet());
     }
 
-    /** Whether the node has caught up since its start. Any thread, like all the accessors. */
+    /** Begins a planned stop. Completes once the other nodes send their work elsewhere. Any thread. */
+    public CompletableFuture<Boolean> leave() {
+        leaving = true;
+        return run(() -> {
+            fitness.leave();
+            return true;
+        });
+    }
+
+    /** Whether no other node waits for an answer from this one. Any thread. */
+    public boolean isIdle() {
+        return callsInHand.get() == 0;
+    }
+
+    /** Whether it is still taking its work back after a start. */
+    public boolean isWarmingUp() {
+        return fitness.isWarmingUp();
+    }
+
+    /** Whether the node has caught up since its start, and is not stopping. Any thread, like all the accessors. */
     public boolean isReady() {
-        return node.catalog().hasSynced() && (copies == null || copies.isReady());
+        return !leaving && node.catalog().hasSynced() && hasLoadedCopies();
+    }
+
+    private boolean hasLoadedCopies() {
+        return copies == null || copies.isReady();
     }
 
     /** The builder that should take a table's uploads and exports. Any thread. */

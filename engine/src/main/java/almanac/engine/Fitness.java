@@ -1,44 +1,67 @@
 package almanac.engine;
 
-import almanac.engine.catalog.Catalog;
 import almanac.engine.cluster.Members;
-import almanac.engine.port.Scheduler;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What this node tells the others of its fitness for work. Tasks only. */
 final class Fitness implements Members.Self {
     /** A new process has neither compiled code nor caches, so it asks for its tables bit by bit, over this long. */
     private static final long WARM_UP_MILLIS = 10_000;
+    /** A committer that is stopping gives its tables up over this long, since the others have none of them cached. */
+    private static final long HAND_OVER_MILLIS = 2000;
     /** Longer than most elections, and short enough for another committer to step in within two seconds. */
     private static final long CUT_OFF_MILLIS = 1000;
 
-    private final Scheduler scheduler;
-    private final Catalog catalog;
+    private final Node node;
+    private final boolean commits;
+    private final BooleanSupplier hasLoaded;
     private @Nullable Long fitSinceMillis;
+    private int most = Members.ALL;
 
-    Fitness(Scheduler scheduler, Catalog catalog) {
-        this.scheduler = scheduler;
-        this.catalog = catalog;
+    Fitness(Node node, boolean commits, BooleanSupplier hasLoaded) {
+        this.node = node;
+        this.commits = commits;
+        this.hasLoaded = hasLoaded;
     }
 
     @Override
     public boolean hasStarted() {
-        return catalog.hasSynced();
+        return node.catalog().hasSynced();
     }
 
     @Override
     public int percentage() {
-        if (!catalog.isFollowing()) {
+        if (!node.catalog().isFollowing()) {
             fitSinceMillis = null;
             return 0;
         }
-        if (catalog.silentMillis() > CUT_OFF_MILLIS) {
-            return Members.CUT_OFF;
+        if (node.catalog().silentMillis() > CUT_OFF_MILLIS
+                || (commits && !node.store().seemsWritable())) {
+            return Math.min(most, Members.CUT_OFF);
         }
-        if (fitSinceMillis == null) {
-            fitSinceMillis = scheduler.monotonicMillis();
+        if (fitSinceMillis == null || !hasLoaded.getAsBoolean()) {
+            fitSinceMillis = node.nowMillis();
         }
-        long fitMillis = scheduler.monotonicMillis() - fitSinceMillis;
-        return Math.clamp(fitMillis * Members.ALL / WARM_UP_MILLIS, Members.CUT_OFF + 1, Members.ALL);
+        return Math.min(most, share(node.nowMillis() - fitSinceMillis, WARM_UP_MILLIS));
+    }
+
+    boolean isWarmingUp() {
+        return fitSinceMillis == null || node.nowMillis() - fitSinceMillis < WARM_UP_MILLIS;
+    }
+
+    /** Returns once the others send this node only the work that nobody else can take. */
+    void leave() {
+        long endMillis = node.nowMillis() + HAND_OVER_MILLIS;
+        while (commits && node.nowMillis() < endMillis && node.members().isAnotherCommitterFitForAll(node.id())) {
+            most = share(endMillis - node.nowMillis(), HAND_OVER_MILLIS);
+            node.scheduler().sleep(50);
+        }
+        most = Members.LEAVING;
+        node.members().announceLeaving(node.id());
+    }
+
+    private static int share(long millis, long ofMillis) {
+        return Math.clamp(millis * Members.ALL / ofMillis, Members.CUT_OFF + 1, Members.ALL);
     }
 }

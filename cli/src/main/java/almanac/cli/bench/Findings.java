@@ -53,6 +53,13 @@ final class Findings {
         errors.computeIfAbsent(kind, _ -> new LongAdder()).increment();
     }
 
+    /** The counts by kind since they were last taken. */
+    Map<String, Long> errors() {
+        Map<String, Long> counts = new TreeMap<>();
+        errors.forEach((kind, count) -> counts.put(kind, count.sum()));
+        return counts;
+    }
+
     /** The counts by kind since the last call. */
     Map<String, Long> takeErrors() {
         Map<String, Long> counts = new TreeMap<>();

@@ -1,5 +1,6 @@
 package almanac.cli.bench;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -101,6 +102,13 @@ final class LoadOptions {
             converter = Count.Positive.class,
             description = "The span of each percentile. Default: ${DEFAULT-VALUE}.")
     int windowSeconds = 10;
+
+    @Option(
+            names = "--timeline",
+            paramLabel = "FILE",
+            description = "Write each window's time of day, latencies and errors to this CSV file.")
+    @Nullable
+    Path timeline;
 
     @Option(
             names = "--sample",

@@ -117,13 +117,18 @@ abstract class UnderLoad extends Benchmark {
             Thread.sleep(MARGIN);
             return true;
         });
+        Timeline timeline = load.timeline == null ? null : new Timeline(load.timeline, run.model.findings);
         Thread.ofPlatform().name("bench-work").daemon().start(working);
         for (long second = load.windowSeconds; ; second += load.windowSeconds) {
             Thread.sleep(Duration.ofNanos(startNanos + TimeUnit.SECONDS.toNanos(second) - System.nanoTime()));
             if (hasSucceeded(working) && second >= load.durationSeconds) {
                 return;
             }
-            windowEnded(timings.endWindow());
+            Timings.Window window = timings.endWindow();
+            windowEnded(window);
+            if (timeline != null) {
+                timeline.add(window);
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 
@@ -54,12 +55,13 @@ public final class ClusterFiles {
     }
 
     /** A node to add to a cluster. It takes no id whose folder is left from a node that was removed. */
-    static NodeConfig next(ClusterConfig cluster, Member member) {
+    static NodeConfig next(ClusterConfig cluster, Member member, Set<String> retired) {
         String id = IntStream.iterate(1, number -> number + 1)
                 .mapToObj(number -> member.kind() + "-" + number)
                 .filter(name ->
                         cluster.nodes().stream().noneMatch(node -> node.id().equals(name)))
-                .filter(name -> Files.notExists(cluster.folder().resolve(name)))
+                .filter(name -> !retired.contains(name)
+                        && Files.notExists(cluster.folder().resolve(name)))
                 .findFirst()
                 .orElseThrow();
         return Ports.after(cluster.nodes(), member.host()).assign(id, member.roles(), id);

@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Placement;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Adds, drains, removes and restarts the nodes of a running cluster, one change at a time. */
 public final class Membership implements AutoCloseable {
     private static final int LOOKS = 5;
+    /** Running pointer nodes never forget a peer's address, so the id of one that was removed isn't given out again. */
+    private static final Family<Draining> RETIRED = Family.of("retired/", Draining.class);
 
     private final FileChannel turn;
     private final ClusterConfig cluster;
@@ -42,7 +45,8 @@ public final class Membership implements AutoCloseable {
 
     /** Returns once the new node is ready, and every other knows of it. */
     public NodeConfig add(ClusterFiles.Member member) throws IOException, InterruptedException {
-        NodeConfig node = ClusterFiles.next(cluster, member);
+        NodeConfig node =
+                ClusterFiles.next(cluster, member, map.read().of(RETIRED).keySet());
         if (machines instanceof Machines.Local && !node.host().equals(Ports.LOOPBACK)) {
             throw new ClusterException("this cluster listens on loopback, where " + node.host() + " can't reach it");
         }
@@ -102,6 +106,9 @@ public final class Membership implements AutoCloseable {
         }
         Rollout rollout = check(next, node);
         drain(id);
+        if (node.has(Role.POINTER)) {
+            map.set(RETIRED, id, new Draining(System.currentTimeMillis()));
+        }
         apply(next, rollout);
         if (Ports.isListening(node) || machines instanceof Machines.Local) {
             machines.stop(next, List.of(node));
@@ -118,7 +125,7 @@ public final class Membership implements AutoCloseable {
         Rollout rollout = new Rollout(cluster, machines, watch, log, force);
         // A change that is half done is finished in any case: until then the map may be out of reach.
         if (!onlyChanged) {
-            rollout.requireLookupsSurvive(false, holders());
+            rollout.requireLookupsSurvive(holders());
         }
         return rollout.run(!onlyChanged);
     }
@@ -136,8 +143,8 @@ public final class Membership implements AutoCloseable {
                     unfit + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");
         }
         Rollout rollout = new Rollout(next, machines, watch, log, force);
-        if (changed.has(Role.STORE) || changed.has(Role.POINTER)) {
-            rollout.requireLookupsSurvive(changed.has(Role.POINTER), holders());
+        if (changed.has(Role.STORE)) {
+            rollout.requireLookupsSurvive(holders());
         }
         return rollout;
     }

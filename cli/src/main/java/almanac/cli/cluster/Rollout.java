@@ -1,7 +1,5 @@
 package almanac.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -11,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -52,52 +49,38 @@ final class Rollout {
                         .filter(node -> !running.containsKey(node))
                         .toList());
         List<NodeConfig> due = inOrder(running, all);
-
-        boolean votersChange = due.stream()
-                .anyMatch(node ->
-                        node.has(Role.POINTER) && startedWith(running.get(node), Role.POINTER) != count(Role.POINTER));
-        List<NodeConfig> together = votersChange ? cluster.with(Role.POINTER) : List.of();
-        // Every node must know of whichever member comes to lead.
-        boolean pointersLast = votersChange && grows(running, Role.POINTER);
-        restart(pointersLast ? List.of() : together);
         for (NodeConfig node : due) {
-            if (!together.contains(node)) {
-                // One that isn't ready may be waiting for the very node that is being removed.
-                if (watch.seenBy(node).says(node, "ready")) {
-                    awaitSafeToStop(node, pointersLast ? together : List.of());
-                }
-                restart(List.of(node));
+            // One that isn't ready may be waiting for the very node that is being removed.
+            if (watch.seenBy(node).says(node, "ready")) {
+                awaitSafeToStop(node);
             }
+            restart(node);
         }
-        restart(pointersLast ? together : List.of());
         awaitReady(cluster.nodes());
+        awaitVoters();
         return due;
     }
 
     /** The cleaner's listing must meet every writer's majority, so builders use the longer list of stores the longest. */
     private List<NodeConfig> inOrder(Map<NodeConfig, JsonNode> running, boolean all) {
-        boolean buildersFirst = grows(running, Role.STORE);
+        boolean buildersFirst = running.values().stream()
+                .anyMatch(status -> status.at("/config/store_nodes").asInt(0) < count(Role.STORE));
         return running.entrySet().stream()
                 .filter(node ->
                         all || node.getValue().at("/config/needs_restart").asBoolean(false))
                 .sorted(Comparator.comparing((Map.Entry<NodeConfig, JsonNode> node) ->
                                 node.getValue().path("ready").asBoolean(false))
                         .thenComparing(node -> node.getKey().has(Role.BUILD) != buildersFirst)
-                        .thenComparing(node -> !node.getKey().has(Role.STORE)))
+                        .thenComparing(node -> !node.getKey().has(Role.STORE))
+                        // The leader then hands over only once.
+                        .thenComparing(node ->
+                                node.getValue().at("/pointer/role").asString("").equals("leader")))
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
-    private boolean grows(Map<NodeConfig, JsonNode> running, Role role) {
-        return running.values().stream().anyMatch(status -> startedWith(status, role) < count(role));
-    }
-
-    private static int startedWith(@Nullable JsonNode status, Role role) {
-        return requireNonNull(status).at("/config/" + role.label() + "_nodes").asInt(0);
-    }
-
     /** Refuses a restart during which some table would have no copy. */
-    void requireLookupsSurvive(boolean pointersChange, Map<String, List<String>> holders) {
+    void requireLookupsSurvive(Map<String, List<String>> holders) {
         if (force) {
             return;
         }
@@ -107,10 +90,6 @@ final class Rollout {
                         + " would fail meanwhile. Give it more copies, or add --force");
             }
         });
-        if (pointersChange && cluster.with(Role.POINTER).stream().anyMatch(node -> node.has(Role.SERVE))) {
-            throw new ClusterException("this stops all pointer nodes at once, and some of them serve, so lookups might"
-                    + " fail meanwhile. To go ahead, add --force");
-        }
     }
 
     private JsonNode statusOnceRead(NodeConfig node) throws IOException, InterruptedException {
@@ -122,14 +101,26 @@ final class Rollout {
         return status[0];
     }
 
-    /** {@code pending} nodes can't all be ready before their own restart. */
-    private void awaitSafeToStop(NodeConfig node, List<NodeConfig> pending) throws IOException, InterruptedException {
-        awaitReady(cluster.nodes().stream()
-                .filter(other -> !pending.contains(other))
-                .toList());
-        boolean neverSafe = node.roles().stream()
-                .anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0)
-                        || (role == Role.STORE && pending.stream().anyMatch(other -> other.has(role))));
+    /** The pointer nodes change their voters by themselves, and a member that is taken out must outlive its vote. */
+    private void awaitVoters() throws IOException, InterruptedException {
+        List<NodeConfig> members = cluster.with(Role.POINTER);
+        List<String> ids = members.stream().map(NodeConfig::id).sorted().toList();
+        watch.await("the voters are " + ids, () -> {
+            Watch.Status status = watch.seenBy(members.getFirst());
+            return members.stream()
+                    .allMatch(member -> status.of(member)
+                            .at("/pointer/voters")
+                            .valueStream()
+                            .map(JsonNode::asString)
+                            .toList()
+                            .equals(ids));
+        });
+    }
+
+    private void awaitSafeToStop(NodeConfig node) throws IOException, InterruptedException {
+        awaitReady(cluster.nodes());
+        boolean neverSafe =
+                node.roles().stream().anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0));
         if (neverSafe) {
             log.accept("Too few nodes can stand in for " + node.id() + ", so writes may wait while it restarts.");
         } else if (!(force && node.has(Role.SERVE))) {
@@ -137,19 +128,16 @@ final class Rollout {
         }
     }
 
-    private void restart(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    private void restart(NodeConfig node) throws IOException, InterruptedException {
+        List<NodeConfig> nodes = List.of(node);
         machines.stop(cluster, nodes);
-        for (NodeConfig node : nodes) {
-            watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
-        }
+        watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
         machines.start(cluster, nodes);
         awaitReady(nodes);
     }
 
     private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
-        if (nodes.isEmpty()) {
-            return;
-        }
+
         Watch.Status known = watch.seenBy(nodes.getFirst());
         for (NodeConfig node : nodes) {
             if (!known.says(node, "ready")) {

@@ -17,7 +17,8 @@ import tools.jackson.databind.node.MissingNode;
 
 /** Reads the cluster's status, and waits for conditions on it. */
 final class Watch {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(200);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration REMARK_AFTER = Duration.ofSeconds(10);
     private static final ClientOptions BRIEF = ClientOptions.DEFAULT.withDeadline(Duration.ofSeconds(3));
 
@@ -70,7 +71,7 @@ final class Watch {
     void await(String what, Condition condition) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         boolean remarked = false;
-        while (!condition.holds()) {
+        for (long askedNanos = startNanos; !condition.holds(); askedNanos = System.nanoTime()) {
             long waitedNanos = System.nanoTime() - startNanos;
             if (waitedNanos > patience.toNanos()) {
                 throw new ClusterException("gave up waiting until " + what + ". See `almanac status`, mend the cause,"
@@ -80,7 +81,9 @@ final class Watch {
                 log.accept("Waiting until " + what);
                 remarked = true;
             }
-            Thread.sleep(POLL_INTERVAL);
+            // A status costs a pass over all tables, often on a node that has only just started.
+            Thread.sleep(Duration.ofNanos(Math.clamp(
+                    2 * (System.nanoTime() - askedNanos), SHORTEST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos())));
         }
     }
 }

@@ -51,7 +51,7 @@ final class MembershipCommands {
             name = "add",
             description = {
                 "Add a node to a running cluster.",
-                "A store or pointer node takes a rolling restart; the other roles take none. " + GUIDED
+                "A store node takes a rolling restart; the other roles take none. " + GUIDED
             },
             footer = {"  almanac cluster add serve", "  almanac cluster add --dir prod db4=store"})
     static final class Add extends Change {
@@ -99,7 +99,7 @@ final class MembershipCommands {
             name = "remove",
             description = {
                 "Drain a node, take it out of the cluster and stop it. It may be dead already.",
-                "A store or pointer node takes a rolling restart. " + GUIDED
+                "A store node takes a rolling restart. " + GUIDED
             },
             footer = "  almanac cluster remove serve-2")
     static final class Remove extends Change {

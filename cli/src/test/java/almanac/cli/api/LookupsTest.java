@@ -145,6 +145,12 @@ class LookupsTest extends ApiContract {
                         .ok()
                         .required("tables"))
                 .hasSize(1);
+        JsonNode all = http.get("/v1/placement?since=0").ok();
+        assertThat(all.required("tables")).isEqualTo(placement.required("tables"));
+        JsonNode changes =
+                http.get("/v1/placement?since=" + all.required("revision")).ok();
+        assertThat(changes.required("tables").propertyNames()).isEmpty();
+        assertThat(changes.required("table_count").asInt()).isOne();
         http.get("/v1/placement?table=" + tenantName + "x/other").fails(403, "forbidden");
     }
 }

@@ -204,6 +204,29 @@ class RespTest extends ApiContract {
         return wire.rest().replace("+OK\r\n", "").replace(":1\r\n:1\r\n", ":1\r\n:0\r\n");
     }
 
+    @Test
+    void clientsThatDoNotReadCannotFillTheNode() throws IOException {
+        String value = "v".repeat(50_000);
+        replace("", "sku,name,price\nwide,1," + value + "\n").ok();
+        List<Wire> stuck = new ArrayList<>();
+        try {
+            // Each reply has 16 MB, of which the kernel takes a few.
+            for (int client = 0; client < 60; client++) {
+                stuck.add(connect("serve-1"));
+                stuck.getLast()
+                        .send("AUTH %s\r\nLOOKUP %s 2%s\r\n".formatted(http.token(), prices, " wide".repeat(320)));
+                assertThat(List.of(stuck.getLast().line(), stuck.getLast().line()))
+                        .containsExactly("+OK", "*323");
+            }
+            assertThat(stuck.getFirst().send("QUIT\r\n").skipRest()).isLessThan(320L * value.length());
+            assertThat(stuck.getLast().send("QUIT\r\n").skipRest()).isGreaterThan(320L * value.length());
+        } finally {
+            for (Wire wire : stuck) {
+                wire.close();
+            }
+        }
+    }
+
     private Wire connect(String id) throws IOException {
         NodeConfig node = cluster.config().node(id);
         return new Wire(node.host(), node.respPort());

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.net.SocketException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,19 @@ final class Wire implements AutoCloseable {
     Wire endOutput() throws IOException {
         socket.shutdownOutput();
         return this;
+    }
+
+    /** Reads until the connection ends or breaks, and returns how many bytes came. */
+    long skipRest() throws IOException {
+        long bytes = 0;
+        try {
+            for (int read = 0; read >= 0; read = in.read(new byte[1 << 16])) {
+                bytes += read;
+            }
+        } catch (SocketException _) {
+            // A reset ends it too.
+        }
+        return bytes;
     }
 
     String line() throws IOException {

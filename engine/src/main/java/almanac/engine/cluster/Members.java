@@ -32,8 +32,10 @@ import java.util.stream.Stream;
 public final class Members {
     /** The percentage of a node that is fit for all its work. */
     public static final int ALL = 100;
-    /** The percentage of a node that has just lost the pointer service. If all have, there is nothing better to call. */
+    /** The percentage of a node that has just lost the pointer service or the store. If all have, none is better. */
     public static final int CUT_OFF = 1;
+    /** Stands for the percentage of a node that is stopping. It ends what it has begun, and is the last to get more. */
+    public static final int LEAVING = -1;
 
     private static final long PING_TIMEOUT_MILLIS = 700;
     private static final long COMMITTER_PAUSE_MILLIS = 150;
@@ -56,6 +58,14 @@ public final class Members {
         @Override
         public Class<Integer> replyType() {
             return Integer.class;
+        }
+    }
+
+    /** Spares the others the wait for their next ping. */
+    public record Leaving(String node) implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
         }
     }
 
@@ -82,6 +92,10 @@ public final class Members {
     public void start(Self self, Predicate<String> isDraining) {
         this.isDraining = isDraining;
         calls.answer(Ping.class, _ -> self.percentage());
+        calls.answer(Leaving.class, leaving -> {
+            percentages.put(leaving.node(), LEAVING);
+            return true;
+        });
         // In a cold start, pings would only take processor time from the pointer service.
         scheduler.start("watch", () -> {
             while (!self.hasStarted()) {
@@ -116,11 +130,32 @@ public final class Members {
         List<String> nodes = new ArrayList<>(with(role));
         nodes.sort(Comparator.comparingLong(node -> mix(workHash + node.hashCode() * 0x9E3779B97F4A7C15L)));
         if (role == Role.COMMIT && isAnyCommitterFitForAll()) {
-            int place = Math.floorMod(workHash, ALL);
-            nodes.sort(Comparator.comparing(node -> isLive(node) && percentage(node) <= place));
+            nodes.sort(fitFirst(workHash));
         }
         nodes.sort(Comparator.comparing(isDraining::test));
+        nodes.sort(Comparator.comparing(node -> percentage(node) == LEAVING));
         return liveFirst(nodes);
+    }
+
+    /** Puts last the nodes whose percentage doesn't yet, or no longer, take in the work that has this hash. */
+    public Comparator<String> fitFirst(long workHash) {
+        int place = Math.floorMod(workHash, ALL);
+        return Comparator.comparing(node -> isLive(node) && percentage(node) <= place);
+    }
+
+    public boolean isAnotherCommitterFitForAll(String self) {
+        return with(Role.COMMIT).stream().anyMatch(node -> !node.equals(self) && percentage(node) == ALL);
+    }
+
+    /** Tells every node that this one is stopping, and waits a little for them to have heard. Tasks only. */
+    public void announceLeaving(String self) {
+        CompletableFuture<?>[] told = byRole.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .map(node -> calls.send(node, new Leaving(self), PING_TIMEOUT_MILLIS))
+                .toArray(CompletableFuture[]::new);
+        scheduler.awaitDone(CompletableFuture.allOf(told), PING_TIMEOUT_MILLIS);
     }
 
     public List<String> liveFirst(List<String> nodes) {
@@ -201,7 +236,7 @@ public final class Members {
         // In an election all lose the pointer service, and by a second ping the others have said so too.
         boolean stillCutOff = percentage == CUT_OFF && percentage(node) == CUT_OFF;
         percentages.put(node, percentage);
-        if (percentage > 0) {
+        if (percentage != 0) {
             down.remove(node);
         } else {
             down.add(node);

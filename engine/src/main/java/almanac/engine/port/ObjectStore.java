@@ -48,4 +48,9 @@ public interface ObjectStore {
 
     /** False when the disks are so full that what is left should be kept for edits. Answers from recent knowledge. */
     boolean hasRoomForUploads();
+
+    /** False when this node can't reach enough of the store for every put. Answers from recent knowledge. */
+    default boolean seemsWritable() {
+        return true;
+    }
 }

@@ -20,20 +20,44 @@ final class FirstLoads {
 
     private FirstLoads() {}
 
+    /** Lookups are forwarded on the same thread meanwhile, so a batch gives way after each slice of time. */
+    private static final class Pace {
+        private static final long SLICE_MILLIS = 2;
+
+        private final Node node;
+        private long sinceMillis;
+
+        Pace(Node node) {
+            this.node = node;
+            this.sinceMillis = node.nowMillis();
+        }
+
+        void giveWayIfDue() {
+            if (node.nowMillis() - sinceMillis >= SLICE_MILLIS) {
+                node.scheduler().sleep(1);
+                sinceMillis = node.nowMillis();
+            }
+        }
+    }
+
     /** Each copy goes to {@code afterwards}, loaded if that took only small files and none of them failed. */
     static void run(
             Node node, Iterator<Copy> copies, Function<Copy, PropagationWorkflow> start, Consumer<Copy> afterwards) {
         Tasks.forEach(node.scheduler(), BATCHES_AT_ONCE, BATCHES_AT_ONCE, _ -> {
+            Pace pace = new Pace(node);
             while (copies.hasNext()) {
                 List<Copy> batch = new ArrayList<>();
                 List<CompletableFuture<Optional<PropagationWorkflow>>> reads = new ArrayList<>();
                 while (batch.size() < COPIES_PER_BATCH && copies.hasNext()) {
                     batch.add(copies.next());
                     Tasks.attempt("propagate", () -> reads.add(readAhead(start.apply(batch.getLast()))));
+                    pace.giveWayIfDue();
                 }
                 node.await(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)));
-                reads.forEach(
-                        read -> node.await(read).ifPresent(workflow -> Tasks.attempt("propagate", workflow::run)));
+                for (CompletableFuture<Optional<PropagationWorkflow>> read : reads) {
+                    pace.giveWayIfDue();
+                    node.await(read).ifPresent(workflow -> Tasks.attempt("propagate", workflow::run));
+                }
                 batch.forEach(afterwards);
             }
         });

@@ -166,11 +166,12 @@ public final class Lookups {
         }
     }
 
-    /** This node first if its copy is loaded, and last if it is still loading. Otherwise each node has its favourite. */
+    /** This node first if its copy is loaded, and last if it is still loading. Each node has its favourite among the others that are fit. */
     private List<String> holdersInOrder(TableName table) {
         List<String> holders = new ArrayList<>(node.placement(table).holders());
         boolean holds = holders.remove(node.id());
         Collections.rotate(holders, node.id().hashCode());
+        holders.sort(node.members().fitFirst(table.hashCode()));
         holders = node.members().liveFirst(holders);
         if (holds && copies != null) {
             Copy copy = copies.get(table);

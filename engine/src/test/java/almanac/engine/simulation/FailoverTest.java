@@ -28,6 +28,37 @@ class FailoverTest {
     }
 
     @Test
+    void editGetsRoundACommitterThatCannotReachTheStore() {
+        assertEditGoesOn((scene, committer) -> {
+            scene.network.holdRequests(message ->
+                    message.from().equals(committer.id) && message.to().equals(Network.STORE));
+            scene.outside.after(700_000, () -> scene.cluster.objects.outOfReachOf.add(committer.life));
+        });
+    }
+
+    @Test
+    void stoppingCommitterGivesItsTablesUpBitByBitAndEndsItsEdits() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(SETTLED_MILLIS);
+            Machine leaving = scene.committer();
+            long usual = tablesOf(scene, leaving);
+            Ask ask = scene.edit(Scene.TABLE, Edit.Op.PUT, "k0", "a=2");
+            var answered = scene.start(ask);
+
+            var left = leaving.engine.leave();
+            scene.outside.sleep(1200);
+            assertThat(tablesOf(scene, leaving)).isBetween(1L, usual - 1);
+            assertThat(scene.outside.awaitDone(left, 2000)).isTrue();
+
+            assertThat(tablesOf(scene, leaving)).isZero();
+            assertThat(leaving.engine.isReady()).isFalse();
+            assertThat(answered).isDone();
+            assertThat(ask.commits).hasSize(1);
+        });
+    }
+
+    @Test
     void restartedCommitterTakesItsTablesBackBitByBit() {
         Scene.small(scene -> {
             scene.outside.sleep(SETTLED_MILLIS);

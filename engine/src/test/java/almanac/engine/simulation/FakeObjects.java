@@ -62,6 +62,9 @@ final class FakeObjects {
         return bytes;
     }
 
+    /** The processes whose probes of the store go unanswered. */
+    final Set<Life> outOfReachOf = new HashSet<>();
+
     ObjectStore portOf(Life life) {
         return new ObjectStore() {
             @Override
@@ -99,6 +102,11 @@ final class FakeObjects {
             @Override
             public boolean hasRoomForUploads() {
                 return hasRoom;
+            }
+
+            @Override
+            public boolean seemsWritable() {
+                return !outOfReachOf.contains(life);
             }
 
             private <T> CompletableFuture<T> call(String what, Supplier<T> effect) {

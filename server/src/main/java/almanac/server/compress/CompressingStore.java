@@ -145,6 +145,11 @@ public final class CompressingStore implements ClosableObjectStore {
     }
 
     @Override
+    public boolean seemsWritable() {
+        return store.seemsWritable();
+    }
+
+    @Override
     public boolean hasRoomForUploads() {
         return store.hasRoomForUploads();
     }

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 
 /**
- * A running node's view of cluster.json, which it reads again every second. Nodes that serve, commit or build come and go
- * at once, since nodes may disagree about those without harm. All else takes a restart. Any thread.
+ * A running node's view of cluster.json, which it reads again every second. Nodes come and go at once, except
+ * those that store. All else takes a restart. Any thread.
  */
 public final class Roster implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
@@ -50,8 +50,7 @@ public final class Roster implements AutoCloseable {
         ClusterConfig now = current;
         return !now.settings().equals(atStart.settings())
                 || !now.node(self).equals(atStart.node(self))
-                || !now.with(Role.STORE).equals(atStart.with(Role.STORE))
-                || !now.with(Role.POINTER).equals(atStart.with(Role.POINTER));
+                || !now.with(Role.STORE).equals(atStart.with(Role.STORE));
     }
 
     /** The listener is told of each change before {@link #current} shows it. */

@@ -24,6 +24,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,8 @@ public final class HttpApi {
     private final Capacity capacity;
     private final Forwarder forwarder;
     private final Routes routes;
+    private final AtomicInteger requestsInHand = new AtomicInteger();
+    private volatile boolean stopping;
 
     public HttpApi(Roster roster, NodeConfig self, PeerNetwork network, Engine engine, Operations operations) {
         this.self = self;
@@ -107,23 +110,41 @@ public final class HttpApi {
                 .await();
     }
 
+    /** For a planned stop. Other nodes' calls are still answered. Any thread. */
+    public void refuseNewRequests() {
+        stopping = true;
+    }
+
+    /** Whether every request has been answered. Any thread. */
+    public boolean isIdle() {
+        return requestsInHand.get() == 0;
+    }
+
     private void handle(HttpServerRequest request, Context context) {
         String path = requireNonNullElse(request.path(), "");
         if (path.startsWith("/internal/") && operations.handleInternal(request)) {
             return;
         }
         Exchange exchange = new Exchange(request, context, capacity, Routes.split(path));
+        requestsInHand.incrementAndGet();
         CompletableFuture<Reply> reply;
         try {
             reply = authenticate(exchange);
         } catch (RuntimeException e) {
             reply = CompletableFuture.failedFuture(e);
         }
-        reply.whenComplete((result, failure) -> exchange.onLoop(
-                () -> finish(exchange, failure == null ? result : Reply.error(Failures.problemOf(failure)))));
+        reply.whenComplete((result, failure) -> exchange.onLoop(() -> {
+            requestsInHand.decrementAndGet();
+            finish(exchange, failure == null ? result : Reply.error(Failures.problemOf(failure)));
+        }));
     }
 
     private CompletableFuture<Reply> authenticate(Exchange exchange) {
+        if (stopping) {
+            throw ErrorCode.UNAVAILABLE
+                    .because("This node is stopping. Ask another.")
+                    .with("stopping", true);
+        }
         Routes.Entry entry = routes.find(exchange.request.method(), exchange.segments);
         if (entry != null) {
             exchange.setRoute(entry);

@@ -46,7 +46,7 @@ final class NodeRoutes {
                 Route.of(HttpMethod.GET, "/v1/status", Route.Guard.ADMIN, this::status),
                 Route.of(HttpMethod.GET, "/metrics", Route.Guard.READ_ALL, this::metrics),
                 Route.of(HttpMethod.GET, "/v1/placement", Route.Guard.ANY_TOKEN, this::placement)
-                        .taking("table"));
+                        .taking("table", "since"));
     }
 
     private CompletableFuture<Reply> health() {
@@ -78,12 +78,24 @@ final class NodeRoutes {
         if (table != null) {
             grant.require(table.tenant(), Access.READ);
         }
+        Long since = exchange.options().number("since");
+        if (since != null && table != null) {
+            throw ErrorCode.INVALID_REQUEST.because("Give 'table' or 'since', not both.");
+        }
         Catalog catalog = engine.node().catalog();
         return exchange.capacity
                 .run(() -> Tasks.attempt("barrier", catalog::sync))
                 .completeOnTimeout(false, BARRIER_MILLIS, TimeUnit.MILLISECONDS)
                 .thenApplyAsync(
-                        _ -> Reply.json(fields("nodes", nodes(), "tables", holders(catalog, grant, table))),
+                        _ -> {
+                            if (!catalog.hasSynced()) {
+                                throw notCaughtUp();
+                            }
+                            return Reply.json(
+                                    since == null
+                                            ? fields("nodes", nodes(), "tables", holders(catalog, grant, table))
+                                            : changes(catalog, grant, since));
+                        },
                         exchange.capacity.workers());
     }
 
@@ -93,13 +105,27 @@ final class NodeRoutes {
                 .toList();
     }
 
+    /** It lists tables that are still being made too, since their placement won't change when they come to exist. */
+    private Map<String, Object> changes(Catalog catalog, Grant grant, long since) {
+        long revision = catalog.revision();
+        Map<String, List<String>> changed = new LinkedHashMap<>();
+        int[] count = {0};
+        readable(catalog, grant).forEach(placement -> {
+            count[0]++;
+            if (placement.generation() > since) {
+                changed.put(placement.name(), placement.get().holders());
+            }
+        });
+        return fields("nodes", nodes(), "tables", changed, "revision", revision, "table_count", count[0]);
+    }
+
+    private static Stream<Versioned<Placement>> readable(Catalog catalog, Grant grant) {
+        return catalog.stream(Placement.FAMILY, grant.tenant() == null ? "" : grant.tenant() + "/", "");
+    }
+
     private static Map<String, List<String>> holders(Catalog catalog, Grant grant, @Nullable TableName only) {
-        if (!catalog.hasSynced()) {
-            throw notCaughtUp();
-        }
-        Stream<Versioned<Placement>> placements = only == null
-                ? catalog.stream(Placement.FAMILY, grant.tenant() == null ? "" : grant.tenant() + "/", "")
-                : Stream.of(catalog.read(Placement.FAMILY, only.toString()));
+        Stream<Versioned<Placement>> placements =
+                only == null ? readable(catalog, grant) : Stream.of(catalog.read(Placement.FAMILY, only.toString()));
         Map<String, List<String>> holders = new LinkedHashMap<>();
         placements.forEach(placement -> {
             Pointer pointer = catalog.get(Pointer.FAMILY, placement.name());
@@ -111,6 +137,7 @@ final class NodeRoutes {
     }
 
     private static AlmanacException notCaughtUp() {
-        return ErrorCode.UNAVAILABLE.because("This node is still catching up. Try again, or ask another.");
+        return ErrorCode.UNAVAILABLE.because(
+                "This node is still catching up, or is stopping. Try again, or ask another.");
     }
 }

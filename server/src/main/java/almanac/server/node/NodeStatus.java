@@ -1,5 +1,7 @@
 package almanac.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Engine;
 import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
@@ -15,10 +17,12 @@ import almanac.server.pointer.PointerService;
 import almanac.server.store.StoreService;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,7 @@ final class NodeStatus {
     }
 
     /** {@code details} has a part for each role. */
-    record Report(boolean ready, long freeBytes, long revision, Map<String, Object> details) {}
+    record Report(boolean ready, boolean warmingUp, long freeBytes, long revision, Map<String, Object> details) {}
 
     private final Roster roster;
     private final NodeConfig self;
@@ -89,7 +93,12 @@ final class NodeStatus {
             details.put("serve", serving(copies));
         }
         long freeBytes = folder().toFile().getUsableSpace();
-        return new Report(isReady(), freeBytes, engine.node().catalog().revision(), details);
+        return new Report(
+                isReady(),
+                engine.isWarmingUp(),
+                freeBytes,
+                engine.node().catalog().revision(),
+                details);
     }
 
     /** Tasks only. */
@@ -108,22 +117,23 @@ final class NodeStatus {
         return engine.node().compute(() -> describe(reports));
     }
 
-    /** The counts are of the lists that this node started with, and still uses. */
+    /** The count is of the list that this node started with, and still uses. */
     private Map<String, Object> config() {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("digest", roster.current().digest());
         status.put("needs_restart", roster.needsRestart());
         status.put("store_nodes", roster.atStart().with(Role.STORE).size());
-        status.put("pointer_nodes", roster.atStart().with(Role.POINTER).size());
+
         return status;
     }
 
     private Map<String, Object> describe(Map<String, Report> reports) {
+        Set<String> lastHolders = lastHolders(reports);
         Map<String, Object> status = new LinkedHashMap<>();
         status.put(
                 "nodes",
                 roster.current().nodes().stream()
-                        .map(node -> describe(node, reports))
+                        .map(node -> describe(node, reports, lastHolders))
                         .toList());
         status.put(
                 "uploads",
@@ -135,7 +145,7 @@ final class NodeStatus {
         return status;
     }
 
-    private Map<String, Object> describe(NodeConfig node, Map<String, Report> reports) {
+    private Map<String, Object> describe(NodeConfig node, Map<String, Report> reports, Set<String> lastHolders) {
         Report report = reports.get(node.id());
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("id", node.id());
@@ -146,7 +156,7 @@ final class NodeStatus {
         status.put("draining", Draining.includes(engine.node().catalog(), node.id()));
         status.put(
                 "safe_to_stop",
-                report == null || node.roles().stream().allMatch(role -> canSpare(node, role, reports)));
+                report == null || node.roles().stream().allMatch(role -> canSpare(node, role, reports, lastHolders)));
         if (report != null) {
             status.put("free_bytes", report.freeBytes());
             status.put("revision", report.revision());
@@ -156,22 +166,43 @@ final class NodeStatus {
     }
 
     /** Whether every table and object stays available, and as safe as it is, without the node's part in a role. */
-    private boolean canSpare(NodeConfig node, Role role, Map<String, Report> reports) {
-        Predicate<String> standsIn = id -> !id.equals(node.id())
-                && reports.containsKey(id)
-                && reports.get(id).ready();
+    private boolean canSpare(NodeConfig node, Role role, Map<String, Report> reports, Set<String> lastHolders) {
+        Predicate<String> standsIn = id -> !id.equals(node.id()) && isReady(id, reports);
         List<String> peers = engine.node().members().with(role);
         long standIns = peers.stream().filter(standsIn).count();
+        // One that has just come back is too slow to take on another's work as well.
+        if ((role == Role.COMMIT || role == Role.SERVE)
+                && peers.stream().filter(standsIn).map(reports::get).anyMatch(Report::warmingUp)) {
+            return false;
+        }
         return switch (role) {
-            case POINTER -> standIns > peers.size() / 2;
+            // The member itself knows whether the voters are yet those of cluster.json.
+            case POINTER ->
+                standIns > peers.size() / 2
+                        && requireNonNull(reports.get(node.id())).details().get("pointer") instanceof Map<?, ?> member
+                        && Boolean.TRUE.equals(member.get("safe_to_stop"));
             case STORE -> standIns == peers.size() - 1 && standIns >= 2 && repairBacklog(reports) == 0;
             case COMMIT, BUILD -> standIns > 0;
-            case SERVE ->
-                engine.node().catalog().stream(Placement.FAMILY, "", "")
-                        .map(placement -> placement.get().holders())
-                        .allMatch(holders ->
-                                !holders.contains(node.id()) || holders.stream().anyMatch(standsIn));
+            case SERVE -> !lastHolders.contains(node.id());
         };
+    }
+
+    /** The nodes that hold a table of which no other node has a ready copy. */
+    private Set<String> lastHolders(Map<String, Report> reports) {
+        Set<String> last = new HashSet<>();
+        engine.node().catalog().stream(Placement.FAMILY, "", "").forEach(placement -> {
+            List<String> holders = placement.get().holders();
+            List<String> ready =
+                    holders.stream().filter(id -> isReady(id, reports)).limit(2).toList();
+            if (ready.size() < 2) {
+                last.addAll(ready.isEmpty() ? holders : ready);
+            }
+        });
+        return last;
+    }
+
+    private static boolean isReady(String id, Map<String, Report> reports) {
+        return reports.containsKey(id) && reports.get(id).ready();
     }
 
     private static long repairBacklog(Map<String, Report> reports) {

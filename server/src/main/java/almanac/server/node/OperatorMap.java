@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The pointer service's map, for an operator's command that holds the cluster's secret. Calls block. */
 public final class OperatorMap implements AutoCloseable {
     private final RemotePointerStore store;
+    private final SortedMap<String, byte[]> values = new TreeMap<>();
+    private long revision;
 
     /** The whole map at one revision. */
     public record Records(long revision, SortedMap<String, byte[]> values) {
@@ -35,11 +37,9 @@ public final class OperatorMap implements AutoCloseable {
         this.store = new RemotePointerStore(cluster, network);
     }
 
-    /** Holds all that was committed before this call. */
-    public Records read() {
+    /** Holds all that was committed before this call. A second call fetches only what has changed. */
+    public synchronized Records read() {
         long wanted = Patiently.await(store::barrier);
-        SortedMap<String, byte[]> values = new TreeMap<>();
-        long revision = 0;
         while (revision < wanted) {
             long known = revision;
             PointerStore.Changes step = Patiently.await(() -> store.changesAfter(known));
@@ -49,7 +49,7 @@ public final class OperatorMap implements AutoCloseable {
             step.changes().forEach(change -> values.compute(change.key(), (_, _) -> change.value()));
             revision = step.revision();
         }
-        return new Records(revision, values);
+        return new Records(revision, new TreeMap<>(values));
     }
 
     /** Writes a record whatever it was, or with null deletes it. */

@@ -23,6 +23,7 @@ import almanac.server.sort.ParallelRowSorter;
 import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
 import almanac.server.store.Trash;
+import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -31,7 +32,10 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** Starts the parts that a node's roles need. Closing it ends those that write to its disk; the process's exit ends the rest. */
+/**
+ * Starts the parts that a node's roles need. Closing it hands its work over, and ends the parts that write to its disk;
+ * the process's exit ends the rest.
+ */
 public final class RunningNode implements AutoCloseable {
     private static final long DAY_SECONDS = 24 * 60 * 60;
     /** Enough to keep up with one connection and one disk. More work in bursts, behind which lookups wait for a core. */
@@ -65,13 +69,14 @@ public final class RunningNode implements AutoCloseable {
 
         CompressingStore store = ObjectStores.open(cluster, network);
         HttpPeers peers = new HttpPeers(cluster, network, PeerNetwork.eventLoops(1));
+        RemotePointerStore pointers = new RemotePointerStore(cluster, network);
         Node shared = Node.of(
                 self.id(),
                 Roster.members(cluster),
                 settings(cluster),
                 new TaskScheduler(Math.clamp(cores / 2, 2, 16)),
                 store,
-                new RemotePointerStore(cluster, network),
+                pointers,
                 peers);
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
@@ -97,16 +102,24 @@ public final class RunningNode implements AutoCloseable {
         engine.start();
         roster.follow(changed -> {
             peers.learn(changed);
+            pointers.learn(changed);
+            if (pointerService != null) {
+                pointerService.learn(changed);
+            }
             shared.scheduler().start("members", () -> shared.members().replace(Roster.members(changed)));
         });
 
         int loops = (int) cluster.setting("event_loops", Math.clamp(cores / 8, 1, 4));
-        new HttpApi(roster, self, network, engine, new NodeOperations(engine, network, status, disk))
-                .listen(PeerNetwork.eventLoops(loops), loops);
+        HttpApi http = new HttpApi(roster, self, network, engine, new NodeOperations(engine, network, status, disk));
+        Vertx httpLoops = PeerNetwork.eventLoops(loops);
+        http.listen(httpLoops, loops);
+        Vertx respLoops = null;
         if (self.has(Role.SERVE)) {
-            int respLoops = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
-            new RespServer(self, network, engine).listen(PeerNetwork.eventLoops(respLoops), respLoops);
+            int count = (int) cluster.setting("event_loops", Math.clamp(cores / 2, 1, 4));
+            respLoops = PeerNetwork.eventLoops(count);
+            new RespServer(self, network, engine).listen(respLoops, count);
         }
+        own(new Departure(engine, pointerService, http, httpLoops, respLoops));
     }
 
     private static Settings settings(ClusterConfig cluster) {

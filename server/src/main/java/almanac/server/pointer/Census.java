@@ -6,13 +6,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The reports of the members that answered one poll, and the rules of recovery that rest on them. */
-record Census(Report self, List<Report> others) {
+/**
+ * The reports of the members that answered one poll, and the rules of recovery that rest on them.
+ *
+ * @param formerVoters while the voters are changing, those from before, whose majority is needed too; otherwise empty
+ */
+record Census(Report self, List<Report> others, List<String> formerVoters) {
     private static final Comparator<Report> MOST_ADVANCED =
             Comparator.comparing(Report::position, Position.ORDER).thenComparing(Report::id, Comparator.reverseOrder());
 
     Optional<Report> leader() {
         return all().filter(Report::leads).reduce((first, second) -> second.outranks(first) ? second : first);
+    }
+
+    /** The leader, if this member is one of its voters or is meant to become one. */
+    Optional<Report> welcomingLeader() {
+        return leader().filter(leader ->
+                leader.voters().contains(self.id()) || leader.listed().contains(self.id()));
     }
 
     /** The founder of a new group that counted this member in. */
@@ -31,27 +41,31 @@ record Census(Report self, List<Report> others) {
 
     /** Whether all members wait (a majority, if forced), and this one has the most advanced log among them. */
     boolean selfShouldFound() {
-        return others.size() + 1 >= (isForced() ? majority() : self.voters().size())
-                && all().allMatch(member -> member.phase() == Phase.WAITING)
+        List<Report> alike = alike();
+        return self.listed().contains(self.id())
+                && alike.size()
+                        >= (isForced() ? majority(self.listed()) : self.listed().size())
+                && alike.stream().allMatch(member -> member.phase() == Phase.WAITING)
                 && self.position().isAfter(Position.NONE)
-                && others.stream().allMatch(other -> MOST_ADVANCED.compare(self, other) > 0);
+                && alike.stream().allMatch(member -> MOST_ADVANCED.compare(self, member) >= 0);
     }
 
     /**
      * Whether this member's group can never have a quorum again, so that it should stop and take part in a cold start.
-     * An absent member may only be cut off, and counts as lost only when the operator says so.
+     * An absent member may only be cut off, and counts as lost only when the operator says so, or has unlisted it.
      */
     boolean groupIsLost() {
-        long lost = others.stream().filter(this::hasLeftGroup).count() + (isForced() ? absent().size() : 0);
-        return self.voters().size() - lost < majority();
+        return electorates()
+                .anyMatch(voters -> voters.stream().filter(this::mayStillVote).count() < majority(voters));
     }
 
     /** Whether a cold start among these members is known to lack some of the logs that a swap may have been in. */
     boolean mayLoseSwaps() {
         return !absent().isEmpty()
-                || all().filter(member -> member.position().isAfter(Position.NONE))
+                || alike().stream()
+                                .filter(member -> member.position().isAfter(Position.NONE))
                                 .count()
-                        < majority();
+                        < majority(self.listed());
     }
 
     boolean nobodyHasData() {
@@ -61,7 +75,50 @@ record Census(Report self, List<Report> others) {
 
     /** Whether a majority would stay ready without this member. */
     boolean othersHoldQuorum() {
-        return others.stream().filter(Report::ready).count() >= majority();
+        return electorates()
+                .allMatch(voters -> others.stream()
+                                .filter(other -> other.ready() && voters.contains(other.id()))
+                                .count()
+                        >= majority(voters));
+    }
+
+    /**
+     * For a leader, the voters one step nearer to cluster.json, once every member listed there has the same list and
+     * runs in this group. One step at a time, any two majorities meet, on which joins and cold starts rest.
+     */
+    Optional<List<String>> nextVoters() {
+        List<String> voters = self.voters();
+        List<String> listed = self.listed();
+        if (voters.equals(listed)
+                || !formerVoters.isEmpty()
+                || !listed.contains(self.id())
+                || !absent().isEmpty()
+                || !alike().stream().allMatch(member -> member.runs(groupId()))) {
+            return Optional.empty();
+        }
+        Optional<String> newcomer =
+                listed.stream().filter(id -> !voters.contains(id)).findFirst();
+        if (newcomer.isPresent()) {
+            return Optional.of(Stream.concat(voters.stream(), newcomer.stream()).toList());
+        }
+        String leaver =
+                voters.stream().filter(id -> !listed.contains(id)).findFirst().orElseThrow();
+        return Optional.of(voters.stream().filter(id -> !id.equals(leaver)).toList());
+    }
+
+    /** Whether the others have all taken this member out of cluster.json. Its own file may be older. */
+    boolean selfIsUnlisted() {
+        return !others.isEmpty()
+                && others.stream().noneMatch(other -> other.listed().contains(self.id()));
+    }
+
+    /** Who should lead in place of this member. */
+    Optional<String> successor() {
+        return others.stream()
+                .filter(other -> other.ready() && other.listed().contains(other.id()))
+                .map(Report::id)
+                .filter(self.voters()::contains)
+                .findFirst();
     }
 
     List<String> runningUnready() {
@@ -71,13 +128,31 @@ record Census(Report self, List<Report> others) {
                 .toList();
     }
 
+    /** The listed members that didn't answer, or have another list. */
     List<String> absent() {
-        List<String> present = all().map(Report::id).toList();
-        return self.voters().stream().filter(id -> !present.contains(id)).toList();
+        List<String> present = alike().stream().map(Report::id).toList();
+        return self.listed().stream().filter(id -> !present.contains(id)).toList();
     }
 
     List<Long> tickets() {
-        return others.stream().map(Report::ticket).toList();
+        return alike().stream()
+                .filter(member -> !member.equals(self))
+                .map(Report::ticket)
+                .toList();
+    }
+
+    /** Only members with the same list found a group together, since the majorities of two lists need not meet. */
+    private List<Report> alike() {
+        return all().filter(member ->
+                        member.listed().equals(self.listed()) && self.listed().contains(member.id()))
+                .toList();
+    }
+
+    private boolean mayStillVote(String id) {
+        return all().filter(member -> member.id().equals(id))
+                .findAny()
+                .map(member -> !hasLeftGroup(member))
+                .orElseGet(() -> !isForced() && self.listed().contains(id));
     }
 
     private boolean hasLeftGroup(Report member) {
@@ -91,15 +166,19 @@ record Census(Report self, List<Report> others) {
     }
 
     private boolean isForced() {
-        return all().anyMatch(Report::forced);
+        return alike().stream().anyMatch(Report::forced);
     }
 
     private long groupId() {
         return self.position().groupId();
     }
 
-    private int majority() {
-        return self.voters().size() / 2 + 1;
+    private Stream<List<String>> electorates() {
+        return Stream.of(self.voters(), formerVoters).filter(voters -> !voters.isEmpty());
+    }
+
+    private static int majority(List<String> voters) {
+        return voters.size() / 2 + 1;
     }
 
     private Stream<Report> all() {

@@ -20,14 +20,14 @@ final class FeedRoute {
     /** A silent feed is how a node learns that it has lost the leader, so a follower mustn't hide that for long. */
     private static final long LEADER_HEARD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final List<NodeConfig> members;
+    private final Supplier<List<NodeConfig>> members;
     private final MemberCalls calls;
     private final LeaderRoute route;
     private int turn = ThreadLocalRandom.current().nextInt();
     private long shunUntilNanos = System.nanoTime();
     private long committedRevision;
 
-    FeedRoute(List<NodeConfig> members, MemberCalls calls, LeaderRoute route) {
+    FeedRoute(Supplier<List<NodeConfig>> members, MemberCalls calls, LeaderRoute route) {
         this.members = members;
         this.calls = calls;
         this.route = route;
@@ -45,18 +45,19 @@ final class FeedRoute {
         Supplier<Future<Changes>> fromLeader =
                 () -> route.call(uri, MemberCalls.EMPTY, deadlineNanos).map(FeedRoute::read);
         Report leader = route.leaderHeardWithin(LEADER_HEARD_NANOS);
-        if (leader == null || members.size() == 1 || System.nanoTime() - shunUntilNanos < 0) {
+        List<NodeConfig> listed = members.get();
+        if (leader == null || listed.size() == 1 || System.nanoTime() - shunUntilNanos < 0) {
             return fromLeader.get();
         }
-        return fromFollower(leader, uri).recover(_ -> {
+        return fromFollower(listed, leader, uri).recover(_ -> {
             shunUntilNanos = System.nanoTime() + SHUN_NANOS;
             turn++;
             return fromLeader.get();
         });
     }
 
-    private Future<Changes> fromFollower(Report leader, String uri) {
-        List<NodeConfig> followers = members.stream()
+    private Future<Changes> fromFollower(List<NodeConfig> listed, Report leader, String uri) {
+        List<NodeConfig> followers = listed.stream()
                 .filter(member -> !member.id().equals(leader.id()))
                 .toList();
         return calls.post(

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ final class LeaderRoute {
         }
     }
 
-    private final List<NodeConfig> members;
+    private final Supplier<List<NodeConfig>> members;
     private final MemberCalls calls;
     private final Set<Call> open = new LinkedHashSet<>();
     private final Set<NodeConfig> beingAsked = new HashSet<>();
@@ -55,7 +56,7 @@ final class LeaderRoute {
     private long heardNanos;
     private int ticksUntilSearch;
 
-    LeaderRoute(List<NodeConfig> members, MemberCalls calls) {
+    LeaderRoute(Supplier<List<NodeConfig>> members, MemberCalls calls) {
         this.members = members;
         this.calls = calls;
         calls.context().runOnContext(_ -> calls.context().owner().setPeriodic(TICK_MILLIS, _ -> tick()));
@@ -120,7 +121,7 @@ final class LeaderRoute {
             ticksUntilSearch = 0;
         } else if (--ticksUntilSearch <= 0) {
             ticksUntilSearch = now - eagerUntilNanos < 0 ? 1 : TICKS_WHEN_NOT_EAGER;
-            members.forEach(this::ask);
+            members.get().forEach(this::ask);
         }
     }
 

@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -22,6 +24,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis's view of the map. Snapshots are written and fetched outside Ratis, so that neither holds up the log. */
@@ -32,13 +35,15 @@ final class MapStateMachine extends BaseStateMachine {
     private final long startTerm;
     private final Runnable onChange;
     private final AtomicLong appliedBytes = new AtomicLong();
+    private volatile List<RaftPeer> settledVoters;
     private volatile Position snapshot;
     private volatile boolean behindLeadersLog;
     private volatile @Nullable Throwable logFailure;
     private volatile @Nullable Path logFolder;
     private volatile @Nullable Path syncedSegment;
 
-    MapStateMachine(PointerMap map, long startTerm, Runnable onChange) {
+    MapStateMachine(PointerMap map, List<RaftPeer> voters, long startTerm, Runnable onChange) {
+        this.settledVoters = voters;
         this.map = map;
         this.startTerm = startTerm;
         this.onChange = onChange;
@@ -83,6 +88,16 @@ final class MapStateMachine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         map.apply(term, index, List.of());
         super.notifyTermIndexUpdated(term, index);
+    }
+
+    @Override
+    public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+        settledVoters = voters.getOldPeersCount() > 0 ? List.of() : ProtoUtils.toRaftPeers(voters.getPeersList());
+    }
+
+    /** The voters as of the last entry applied, or none if that lies within a change. */
+    List<RaftPeer> settledVoters() {
+        return settledVoters;
     }
 
     /** Ratis syncs a new segment but not its folder. It calls this before it counts any entry as written. */

@@ -8,6 +8,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.pointer.Report.Phase;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Keeps this node in the Raft group, on one thread. A member never resumes from its own disk, which may be old. It
  * {@linkplain #join joins} with an image that the others committed after it started or, when no quorum is left, waits
  * for all members, and the one with the most advanced log {@linkplain #found founds} a new group. A crash at any step
- * leads back to the start.
+ * leads back to the start. While it leads, it brings the group's voters into line with cluster.json.
  */
 final class Member implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -41,6 +44,7 @@ final class Member implements AutoCloseable {
 
     /** All that a report is made of, replaced as a whole. */
     private record State(
+            List<String> listed,
             Phase phase,
             long ticket,
             Position logEnd,
@@ -50,7 +54,9 @@ final class Member implements AutoCloseable {
 
     private final ClusterConfig cluster;
     private final NodeConfig node;
-    private final List<String> voters;
+    /** Every pointer node that cluster.json has listed since the start: one that is taken out votes a little longer. */
+    private final Map<String, NodeConfig> known = new HashMap<>();
+
     private final MemberDisk disk;
     private final MemberCalls calls;
     private final Runnable onChange;
@@ -58,6 +64,7 @@ final class Member implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().name("pointer-member").daemon().unstarted(this::loop);
 
+    private volatile List<NodeConfig> inFile;
     private volatile State state;
     private volatile Census census;
     private volatile boolean caughtUp;
@@ -72,17 +79,29 @@ final class Member implements AutoCloseable {
     Member(ClusterConfig cluster, NodeConfig node, MemberDisk disk, MemberCalls calls, Runnable onChange) {
         this.cluster = cluster;
         this.node = node;
-        this.voters =
-                cluster.with(Role.POINTER).stream().map(NodeConfig::id).sorted().toList();
+        this.inFile = cluster.with(Role.POINTER);
         this.disk = disk;
         this.calls = calls;
         this.onChange = onChange;
-        this.state = busy(random.nextLong());
-        this.census = new Census(report(), List.of());
+        this.state = new State(idsOf(inFile), Phase.BUSY, random.nextLong(), Position.NONE, false, null, List.of());
+        this.census = new Census(report(), List.of(), List.of());
     }
 
     void start() {
         thread.start();
+    }
+
+    /** Takes in a new list of pointer nodes. Any thread. */
+    void learn(List<NodeConfig> members) {
+        inFile = members;
+    }
+
+    /** If this member leads, has another take over, and waits a little for that. Any thread. */
+    void handOver() {
+        RaftRun run = run();
+        if (run != null && run.leads()) {
+            census.successor().ifPresent(run::handOverTo);
+        }
     }
 
     @Nullable
@@ -93,15 +112,17 @@ final class Member implements AutoCloseable {
     Report report() {
         State now = state;
         RaftRun run = now.run();
+        List<String> voters = run == null ? now.listed() : run.voters();
         return new Report(
                 node.id(),
+                now.listed(),
                 voters,
                 now.phase(),
                 now.ticket(),
                 run == null ? now.logEnd() : run.map().position(),
                 run == null ? 0 : run.term(),
                 run != null && run.leads(),
-                run != null && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
+                run != null && voters.contains(node.id()) && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
                 now.forced(),
                 now.invited());
     }
@@ -117,7 +138,14 @@ final class Member implements AutoCloseable {
         status.put("term", self.term());
         status.put("index", self.position().index());
         status.put("revision", run == null ? 0 : run.map().revision());
-        status.put("voters", voters);
+        // One that is being taken out counts until the change is through.
+        List<String> former = run == null ? List.of() : run.formerVoters();
+        status.put(
+                "voters",
+                Stream.concat(self.voters().stream(), former.stream())
+                        .distinct()
+                        .sorted()
+                        .toList());
         status.put("absent", latest.absent());
         status.put("safe_to_stop", latest.othersHoldQuorum());
         status.put("note", note);
@@ -128,6 +156,7 @@ final class Member implements AutoCloseable {
         while (!closed) {
             long pauseMillis;
             try {
+                readList();
                 Census previous = census;
                 census = poll();
                 RaftRun run = run();
@@ -136,7 +165,10 @@ final class Member implements AutoCloseable {
                 } else {
                     tend(run, previous);
                 }
-                pauseMillis = report().ready() && census.absent().isEmpty() && census.othersHoldQuorum()
+                pauseMillis = report().ready()
+                                && census.self().voters().equals(state.listed())
+                                && census.absent().isEmpty()
+                                && census.othersHoldQuorum()
                         ? STEADY_POLL_MILLIS
                         : POLL_MILLIS;
             } catch (IOException | RuntimeException e) {
@@ -148,23 +180,37 @@ final class Member implements AutoCloseable {
         stop();
     }
 
-    /** A member with another list of voters counts as absent, since its majority need not meet ours. */
+    /** A member that waits takes a new ticket, as after a restart, so that no invitation outlives its list. */
+    private void readList() {
+        List<NodeConfig> members = inFile;
+        members.forEach(member -> known.put(member.id(), member));
+        List<String> listed = idsOf(members);
+        State now = state;
+        if (!listed.equals(now.listed())) {
+            long ticket = now.run() == null ? random.nextLong() : now.ticket();
+            state = new State(listed, now.phase(), ticket, now.logEnd(), now.forced(), now.run(), now.invited());
+        }
+    }
+
     private Census poll() {
-        List<CompletableFuture<@Nullable Report>> answers = voters.stream()
-                .filter(id -> !id.equals(node.id()))
-                .map(id -> calls.report(cluster.node(id)))
+        RaftRun run = run();
+        List<String> former = run == null ? List.of() : run.formerVoters();
+        List<CompletableFuture<@Nullable Report>> answers = Stream.of(state.listed(), report().voters(), former)
+                .flatMap(List::stream)
+                .distinct()
+                .filter(id -> !id.equals(node.id()) && known.containsKey(id))
+                .map(id -> calls.report(known(id)))
                 .toList();
         List<Report> others = answers.stream()
                 .map(CompletableFuture::join)
                 .filter(Objects::nonNull)
-                .filter(other -> other.voters().equals(voters))
                 .toList();
-        return new Census(report(), others);
+        return new Census(report(), others, former);
     }
 
     private void recover() throws IOException {
         Optional<Report> inviter = census.inviter();
-        Optional<Report> leader = census.leader();
+        Optional<Report> leader = census.welcomingLeader();
         if (inviter.isPresent()) {
             join(inviter.get(), Wire.IMAGE);
         } else if (leader.isPresent()) {
@@ -180,8 +226,8 @@ final class Member implements AutoCloseable {
     /** The leader answers {@link Wire#JOIN} only after committing a barrier, which this member had no part in. */
     private void join(Report source, String path) throws IOException {
         state = busy(state.ticket());
-        Image image = fetch(source, path);
-        begin(image, image.position().term(), List.of());
+        Admission admission = fetch(source, path);
+        begin(admission, admission.image().position().term(), List.of());
         note("joined with an image from " + source.id());
     }
 
@@ -190,8 +236,10 @@ final class Member implements AutoCloseable {
             own = disk.load().orElse(NOTHING);
         }
         boolean forced = disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
-        state = new State(Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
-        if (!census.absent().isEmpty()) {
+        state = new State(state.listed(), Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
+        if (census.selfIsUnlisted()) {
+            note("the other pointer nodes don't list this one in their cluster.json");
+        } else if (!census.absent().isEmpty()) {
             note("waiting for a leader, or for " + census.absent() + " to start with the same pointer nodes listed");
         } else if (census.nobodyHasData()) {
             note("no member has data; format a new cluster, or restore a backup");
@@ -207,7 +255,10 @@ final class Member implements AutoCloseable {
         Position first = Position.firstOf(promised.position().era() + 1 + gap, random.nextLong());
         Changes map = new Changes(
                 promised.map().revision() + gap, true, promised.map().changes());
-        begin(new Image(first, map), first.term(), census.tickets());
+        begin(
+                new Admission(state.listed().stream().map(this::peer).toList(), new Image(first, map)),
+                first.term(),
+                census.tickets());
         note("cold start at revision " + map.revision() + (gap == 0 ? "" : ", without the logs of some members"));
     }
 
@@ -217,7 +268,8 @@ final class Member implements AutoCloseable {
             stop();
             throw new IOException(failure.get());
         }
-        if (!run.knowsLeader() && census.groupIsLost()) {
+        // One that doesn't vote never times out, and so never forgets its leader.
+        if (!(run.knowsLeader() && run.voters().contains(node.id())) && census.groupIsLost()) {
             note("too many members have restarted; stopping for a cold start");
             stop();
             return;
@@ -235,6 +287,11 @@ final class Member implements AutoCloseable {
         }
         run.watch().reconnectToSilent(census.runningUnready());
         checkCaughtUp(run);
+        if (census.selfIsUnlisted()) {
+            handOver();
+        } else if (run.leads()) {
+            census.nextVoters().ifPresent(next -> run.changeVoters(next, this::peer));
+        }
         run.snapshotIfDue(!census.others().stream().allMatch(Report::ready));
     }
 
@@ -257,30 +314,32 @@ final class Member implements AutoCloseable {
      * keeps its term and the image covers every entry that it acknowledged.
      */
     private void skipAhead(RaftRun run, Report source) throws IOException {
-        Image image = fetch(source, Wire.IMAGE);
+        Admission admission = fetch(source, Wire.IMAGE);
+        Image image = admission.image();
         stop();
         if (disk.load()
                 .filter(held -> !held.position().isAfter(image.position()))
                 .isPresent()) {
-            begin(image, Math.max(run.term(), image.position().term()), List.of());
+            begin(admission, Math.max(run.term(), image.position().term()), List.of());
             note("caught up with an image from " + source.id());
         }
     }
 
-    private Image fetch(Report source, String path) throws IOException {
-        Image image = Image.read(calls.download(cluster.node(source.id()), path).join());
-        if (image.position().groupId() != source.position().groupId()) {
+    private Admission fetch(Report source, String path) throws IOException {
+        Admission admission =
+                Admission.read(calls.download(known(source.id()), path).join());
+        if (admission.image().position().groupId() != source.position().groupId()) {
             throw new IOException(source.id() + " has moved to another group");
         }
-        return image;
+        return admission;
     }
 
-    private void begin(Image image, long term, List<Long> invited) throws IOException {
+    private void begin(Admission admission, long term, List<Long> invited) throws IOException {
         long ticket = random.nextLong();
         state = busy(ticket);
         own = null;
-        RaftRun run = new RaftRun(cluster, node, disk.install(image), image, term, onChange);
-        state = new State(Phase.RUNNING, ticket, Position.NONE, false, run, invited);
+        RaftRun run = new RaftRun(cluster, node, disk.install(admission.image()), admission, term, onChange);
+        state = new State(state.listed(), Phase.RUNNING, ticket, Position.NONE, false, run, invited);
     }
 
     private void stop() {
@@ -298,8 +357,20 @@ final class Member implements AutoCloseable {
         }
     }
 
-    private static State busy(long ticket) {
-        return new State(Phase.BUSY, ticket, Position.NONE, false, null, List.of());
+    private NodeConfig known(String id) {
+        return Objects.requireNonNull(known.get(id));
+    }
+
+    private RaftPeer peer(String id) {
+        return Admission.peer(id, known(id).host() + ":" + known(id).raftPort());
+    }
+
+    private static List<String> idsOf(List<NodeConfig> members) {
+        return members.stream().map(NodeConfig::id).sorted().toList();
+    }
+
+    private State busy(long ticket) {
+        return new State(state.listed(), Phase.BUSY, ticket, Position.NONE, false, null, List.of());
     }
 
     private void note(String text) {

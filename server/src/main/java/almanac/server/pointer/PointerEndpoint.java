@@ -96,7 +96,7 @@ final class PointerEndpoint implements AutoCloseable {
         } else if (run == null) {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.IMAGE)) {
-            sendImage(response, () -> run.map().image().toBytes());
+            sendImage(response, () -> run.admission().toBytes());
         } else if (path.equals(Wire.RESYNC)) {
             resync(response, run.map(), Long.parseLong(request.getParam("least")));
         } else if (path.equals(Wire.CHANGES)
@@ -120,7 +120,7 @@ final class PointerEndpoint implements AutoCloseable {
             sendImage(
                     response,
                     run.submit(UUID.randomUUID(), 0, Wire.entry(List.of()))
-                            .thenApplyAsync(_ -> run.map().image().toBytes(), imageThread));
+                            .thenApplyAsync(_ -> run.admission().toBytes(), imageThread));
         } else {
             refuse(response, 404, "no such call");
         }

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import almanac.engine.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -86,6 +87,16 @@ public final class PointerService implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Takes in a changed cluster.json. The group's voters follow once all the members that it lists have it and run. */
+    public void learn(ClusterConfig cluster) {
+        member.learn(cluster.with(Role.POINTER));
+    }
+
+    /** Before a planned stop: if this member leads, another takes over without waiting for an election. Blocks briefly. */
+    public void handOver() {
+        member.handOver();
     }
 
     /** Whether this is a voting member that has caught up, in a group with a leader. */

@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -22,7 +23,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
  * Guards the Raft port. Ratis can't add a header to its calls, but each one carries the group's id, so that id is an
- * HMAC of the cluster's secret and serves as the token. Only votes, appends and snapshot notices get through: Ratis's
+ * HMAC of the cluster's secret and serves as the token. Only votes, appends, snapshot notices and hand-overs get through: Ratis's
  * own refusals and its admin calls would give the id away.
  */
 final class RaftGate implements ServerInterceptor {
@@ -78,6 +79,7 @@ final class RaftGate implements ServerInterceptor {
             case AppendEntriesRequestProto append -> append.getServerRequest();
             case RequestVoteRequestProto vote -> vote.getServerRequest();
             case InstallSnapshotRequestProto notice -> notice.getServerRequest();
+            case StartLeaderElectionRequestProto handOver -> handOver.getServerRequest();
             default -> RaftRpcRequestProto.getDefaultInstance();
         };
         return MessageDigest.isEqual(token, request.getRaftGroupId().getId().toByteArray());

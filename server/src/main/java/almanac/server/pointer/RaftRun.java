@@ -1,17 +1,19 @@
 package almanac.server.pointer;
 
-import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
@@ -21,32 +23,40 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One life of a Ratis server, from an image and an empty log until it is closed. */
 final class RaftRun implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
     private static final long MAX_PURGE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final RaftSettings settings;
     private final Path folder;
+    private final List<String> votersAtStart;
     private final PointerMap map;
     private final MapStateMachine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final LeaderWatch watch;
     private final DiskWatch diskWatch;
+    private CompletableFuture<?> changeOfVoters = CompletableFuture.completedFuture(true);
     private long nextSnapshotAtBytes;
     private long purgedNanos = System.nanoTime();
 
-    RaftRun(ClusterConfig cluster, NodeConfig node, Path folder, Image image, long term, Runnable onChange)
+    RaftRun(ClusterConfig cluster, NodeConfig node, Path folder, Admission admission, long term, Runnable onChange)
             throws IOException {
+        Image image = admission.image();
         this.settings = RaftSettings.of(cluster);
         this.folder = folder;
         this.map = new PointerMap(image, settings.ringBytes());
-        this.machine = new MapStateMachine(map, term, onChange);
+        this.machine = new MapStateMachine(map, admission.voters(), term, onChange);
         this.nextSnapshotAtBytes = settings.snapshotBytes();
 
         RaftGate gate = new RaftGate(cluster.secret(), image.position().groupId());
@@ -62,17 +72,14 @@ final class RaftRun implements AutoCloseable {
                             files.authorities().toFile(),
                             /* mTlsEnabled= */ false));
         }
-        List<RaftPeer> peers = cluster.with(Role.POINTER).stream()
-                .map(peer -> RaftPeer.newBuilder()
-                        .setId(peer.id())
-                        .setAddress(peer.host() + ":" + peer.raftPort())
-                        .build())
-                .toList();
+        // Ratis wants a newcomer to start with no peers. It then votes only once the leader has taken it in.
+        this.votersAtStart = idsOf(admission.voters());
         // Otherwise a port that is in use ends the whole process.
         ExitUtils.disableSystemExit();
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(node.id()))
-                .setGroup(RaftGroup.valueOf(gate.group(), peers))
+                .setGroup(RaftGroup.valueOf(
+                        gate.group(), votersAtStart.contains(node.id()) ? admission.voters() : List.of()))
                 .setProperties(settings.properties(node, folder))
                 .setParameters(parameters)
                 .setStateMachine(machine)
@@ -132,9 +139,68 @@ final class RaftRun implements AutoCloseable {
 
     /** gRPC backs off for up to two minutes from a peer that was away, which would hold up the next election. */
     void reconnect(String peer) {
-        if (!division.getInfo().isLeader()) {
+        if (!division.getInfo().isLeader() && division.getRaftConf().getPeer(RaftPeerId.valueOf(peer)) != null) {
             server.getServerRpc().handleException(RaftPeerId.valueOf(peer), new IOException("it is back"), true);
         }
+    }
+
+    /** Starts a change, unless one is under way. Swaps go on meanwhile, and a newcomer votes once it has caught up. */
+    void changeVoters(List<String> ids, Function<String, RaftPeer> newcomer) {
+        if (changeOfVoters.isDone()) {
+            List<RaftPeer> peers = ids.stream()
+                    .map(id -> Optional.ofNullable(division.getRaftConf().getPeer(RaftPeerId.valueOf(id)))
+                            .orElseGet(() -> newcomer.apply(id)))
+                    .toList();
+            try {
+                changeOfVoters = server.setConfigurationAsync(new SetConfigurationRequest(
+                        ClientId.randomId(),
+                        server.getId(),
+                        division.getMemberId().getGroupId(),
+                        0,
+                        peers));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** Swaps are turned away until the successor leads. If it doesn't within an election's time, this member goes on. */
+    void handOverTo(String successor) {
+        try {
+            server.transferLeadership(new TransferLeadershipRequest(
+                    ClientId.randomId(),
+                    server.getId(),
+                    division.getMemberId().getGroupId(),
+                    0,
+                    RaftPeerId.valueOf(successor),
+                    2 * settings.electionMillis()));
+        } catch (IOException e) {
+            LOG.debug("{} did not take over", successor, e);
+        }
+    }
+
+    /** By the last configuration in the log, committed or not, as Raft counts. */
+    List<String> voters() {
+        List<String> voters = idsOf(division.getRaftConf().getCurrentPeers());
+        return voters.isEmpty() ? votersAtStart : voters;
+    }
+
+    List<String> formerVoters() {
+        return idsOf(division.getRaftConf().getPreviousPeers());
+    }
+
+    private static List<String> idsOf(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+    }
+
+    /** Fails in the moment in which the voters change, since Ratis can't start from between two lists. */
+    Admission admission() {
+        List<RaftPeer> voters = machine.settledVoters();
+        Image image = map.image();
+        if (voters.isEmpty() || !voters.equals(machine.settledVoters())) {
+            throw new IllegalStateException("the voters are changing");
+        }
+        return new Admission(voters, image);
     }
 
     LeaderWatch watch() {

@@ -26,19 +26,24 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     private static final Executor RESYNC_THREAD =
             task -> Thread.ofPlatform().name("pointer-resync").daemon().start(task);
 
-    private final List<NodeConfig> members;
     private final MemberCalls calls;
     private final FeedRoute feed;
     private final EntryQueue entries;
     private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
+    private volatile List<NodeConfig> members;
     private volatile boolean closed;
 
     public RemotePointerStore(ClusterConfig cluster, PeerNetwork network) {
         this.members = cluster.with(Role.POINTER);
         this.calls = new MemberCalls(network);
-        LeaderRoute route = new LeaderRoute(members, calls);
-        this.feed = new FeedRoute(members, calls, route);
+        LeaderRoute route = new LeaderRoute(() -> members, calls);
+        this.feed = new FeedRoute(() -> members, calls, route);
         this.entries = new EntryQueue(route, feed::noteCommitted);
+    }
+
+    /** Takes in a changed cluster.json. */
+    public void learn(ClusterConfig cluster) {
+        members = cluster.with(Role.POINTER);
     }
 
     /** Swaps that take more than 16 MiB together go as several entries, one after the other. */

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * What a member says of itself.
  *
- * @param voters the members in its cluster.json
+ * @param listed the members in its cluster.json
+ * @param voters those of its group if it runs, and otherwise the same
  * @param ticket random, and new for each process and each run; an invitation to a new group names one
  * @param position what it has applied if it runs, and the end of its log if it waits
  * @param forced whether the operator has told it not to wait for absent members
@@ -15,6 +16,7 @@ import java.util.List;
  */
 record Report(
         String id,
+        List<String> listed,
         List<String> voters,
         Phase phase,
         long ticket,
@@ -24,7 +26,7 @@ record Report(
         boolean ready,
         boolean forced,
         List<Long> invited) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     enum Phase {
         /** Reading its disk, fetching an image, starting or stopping. */
@@ -39,6 +41,7 @@ record Report(
         return new Report(
                 in.text(),
                 in.list(Decoder::text),
+                in.list(Decoder::text),
                 Phase.valueOf(in.text()),
                 in.number(),
                 Position.read(in),
@@ -51,6 +54,7 @@ record Report(
 
     byte[] toBytes() {
         Encoder out = new Encoder().number(FORMAT_VERSION).text(id);
+        out.list(listed, (member, _) -> out.text(member));
         out.list(voters, (voter, _) -> out.text(voter)).text(phase.name()).number(ticket);
         position.write(out).number(term).flag(leads).flag(ready).flag(forced);
         return out.list(invited, (invitee, _) -> out.number(invitee)).toBytes();

@@ -15,6 +15,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -55,9 +56,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final Turn turn;
     private final RespWriter out;
     private final Channel channel;
+    private final Unread<RespConnection> unread;
     private @Nullable ScheduledFuture<?> stallCheck;
     private int awaitedKeys;
     private long queuedBytes;
+    private boolean noted;
     private boolean heldUp;
     private boolean ending;
     private boolean ended;
@@ -65,7 +68,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private boolean awaitsTurn;
     private boolean suspect;
 
-    RespConnection(Session session, Turn turn, Channel channel) {
+    RespConnection(Session session, Turn turn, Channel channel, Unread<RespConnection> unread) {
+        this.unread = unread;
         this.session = session;
         this.turn = turn;
         this.out = turn.out;
@@ -125,6 +129,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             }
         }
         queue.clear();
+        unread.note(this, 0);
         context.fireChannelInactive();
     }
 
@@ -159,6 +164,37 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     void close() {
         channel.close();
+    }
+
+    /** Ends the connection, unless its client has caught up meanwhile. Any thread. */
+    void shed() {
+        if (channel.eventLoop().inEventLoop()) {
+            closeIfBehind();
+        } else {
+            channel.eventLoop().execute(this::closeIfBehind);
+        }
+    }
+
+    /** Past the handlers of Vert.x and TLS, whose close waits for the client to read. */
+    private void closeIfBehind() {
+        if (unreadBytes() > 0) {
+            ending = true;
+            channel.pipeline().firstContext().close();
+        }
+    }
+
+    private long unreadBytes() {
+        ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+        return unsent == null ? 0 : queuedBytes + unsent.totalPendingWriteBytes();
+    }
+
+    /** A connection whose replies are small and leave at once never takes the shared lock. */
+    private void noteUnread() {
+        long bytes = unreadBytes();
+        if (bytes > 0 || noted) {
+            noted = bytes > 0;
+            unread.note(this, bytes);
+        }
     }
 
     private boolean hasRoom() {
@@ -254,12 +290,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             queuedBytes -= first.reply.readableBytes();
             channel.write(first.reply, channel.voidPromise());
         }
+        noteUnread();
         resumeSoon();
     }
 
     /** Sends what the writer holds, or queues it behind the replies that are still to come. */
     void emit() {
-        if (out.size() == 0) {
+        int bytes = out.size();
+        if (bytes == 0 || !channel.isActive()) {
+            out.truncate(0);
             return;
         }
         if (queue.isEmpty()) {
@@ -267,6 +306,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         } else {
             queue.add(new Slot());
             hold(queue.getLast(), out.take(channel));
+        }
+        if (bytes >= WRITE_BYTES) {
+            noteUnread();
         }
     }
 
@@ -292,6 +334,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         } else if (!ended) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
         }
+        noteUnread();
         if (ending && queue.isEmpty() && !ended && channel.isOpen()) {
             ended = true;
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
@@ -16,6 +17,10 @@ import java.util.function.Supplier;
 
 /** A serving node's RESP port. */
 public final class RespServer {
+    /** Above one connection's own bound, and half of the least direct memory that a node is given. */
+    private static final long MAX_UNREAD_BYTES = 512 << 20;
+
+    private final Unread<RespConnection> unread = new Unread<>(MAX_UNREAD_BYTES, RespConnection::shed);
     private final NodeConfig self;
     private final PeerNetwork network;
     private final Engine engine;
@@ -49,8 +54,15 @@ public final class RespServer {
 
     /** The connection reads ahead of Vert.x's own handler, which would copy and queue each buffer. */
     private void takeOver(NetSocket socket, Turn turn) {
+        // Without the map the node can't even forward, and a client that waited for it would miss the other copies.
+        if (!engine.node().catalog().hasSynced()) {
+            socket.exceptionHandler(_ -> {});
+            socket.end(Buffer.buffer("-UNAVAILABLE This node is starting. Try again, or ask another.\r\n"));
+            return;
+        }
         ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
-        RespConnection connection = new RespConnection(new Session(engine, turn.out), turn, vertxHandler.channel());
+        RespConnection connection =
+                new RespConnection(new Session(engine, turn.out), turn, vertxHandler.channel(), unread);
         vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);
     }
 }

@@ -113,6 +113,11 @@ public final class ReplicatedObjectStore implements UnpackingStore {
     }
 
     @Override
+    public boolean seemsWritable() {
+        return placement.nodes().stream().filter(Replica::isSuspect).count() < placement.provesMissing();
+    }
+
+    @Override
     public void close() {
         promptReads.close();
         bulkReads.close();

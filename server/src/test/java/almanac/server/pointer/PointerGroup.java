@@ -39,18 +39,17 @@ final class PointerGroup implements AutoCloseable {
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger((int) (ProcessHandle.current().pid() * 131 % PORTS));
 
-    final ClusterConfig cluster;
+    volatile ClusterConfig cluster;
     final PeerNetwork network;
     final RemotePointerStore store;
+    private final List<NodeConfig> everListed = new ArrayList<>();
     private final List<DatagramSocket> reservations = new ArrayList<>();
     private final Map<Integer, PointerService> running = new ConcurrentHashMap<>();
 
     PointerGroup(Path folder, int members, Map<String, String> settings) throws IOException {
         List<NodeConfig> nodes = new ArrayList<>();
         for (int number = 0; number < members; number++) {
-            String id = "p" + number;
-            URI url = URI.create("http://127.0.0.1:1");
-            nodes.add(new NodeConfig(id, List.of(Role.POINTER), url, id, null, null, null, freePort(), freePort()));
+            nodes.add(newNode());
         }
         cluster = new ClusterConfig(folder, nodes, settings);
         cluster.write();
@@ -65,8 +64,28 @@ final class PointerGroup implements AutoCloseable {
         return group;
     }
 
+    private NodeConfig newNode() throws IOException {
+        String id = "p" + everListed.size();
+        URI url = URI.create("http://127.0.0.1:1");
+        everListed.add(new NodeConfig(id, List.of(Role.POINTER), url, id, null, null, null, freePort(), freePort()));
+        return everListed.getLast();
+    }
+
+    /** Gives these members, and the client, a new cluster.json that lists them. Others keep their old one. */
+    void list(int... members) throws IOException {
+        while (everListed.size() <= IntStream.of(members).max().orElseThrow()) {
+            newNode();
+        }
+        cluster = new ClusterConfig(
+                cluster.folder(), IntStream.of(members).mapToObj(this::node).toList(), cluster.settings());
+        store.learn(cluster);
+        IntStream.of(members)
+                .filter(running::containsKey)
+                .forEach(member -> service(member).learn(cluster));
+    }
+
     NodeConfig node(int member) {
-        return cluster.nodes().get(member);
+        return everListed.get(member);
     }
 
     PointerService service(int member) {

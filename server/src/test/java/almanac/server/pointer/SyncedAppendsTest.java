@@ -46,7 +46,11 @@ class SyncedAppendsTest {
                         group.cluster,
                         group.node(0),
                         new MemberDisk(group.folder(0)).install(image),
-                        image,
+                        new Admission(
+                                group.cluster.nodes().stream()
+                                        .map(node -> Admission.peer(node.id(), node.host() + ":" + node.raftPort()))
+                                        .toList(),
+                                image),
                         START.term(),
                         () -> {})) {
             ManagedChannel channel = NettyChannelBuilder.forAddress(

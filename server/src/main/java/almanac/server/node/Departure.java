@@ -1,0 +1,52 @@
+package almanac.server.node;
+
+import almanac.engine.Engine;
+import almanac.server.http.HttpApi;
+import almanac.server.pointer.PointerService;
+import io.vertx.core.Vertx;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned stop. The node gives its work to the others, ends what it has in hand, and closes its clients' connections,
+ * which a process that is exiting would leave silent. Nothing's safety rests on any step, and each has a time limit.
+ */
+record Departure(
+        Engine engine,
+        @Nullable PointerService pointer,
+        HttpApi http,
+        Vertx httpLoops,
+        @Nullable Vertx respLoops) implements AutoCloseable {
+    private static final Duration LAST_REQUESTS = Duration.ofSeconds(4);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+    @Override
+    public void close() throws InterruptedException {
+        var handedOver = engine.leave();
+        if (pointer != null) {
+            pointer.handOver();
+        }
+        handedOver
+                .completeOnTimeout(false, LAST_REQUESTS.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        if (respLoops != null) {
+            close(respLoops);
+        }
+        http.refuseNewRequests();
+        long deadlineNanos = System.nanoTime() + LAST_REQUESTS.toNanos();
+        while (!(http.isIdle() && engine.isIdle()) && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+        close(httpLoops);
+    }
+
+    /** Vert.x would wait for a client that doesn't read. */
+    private static void close(Vertx loops) {
+        loops.close()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
+                .join();
+    }
+}

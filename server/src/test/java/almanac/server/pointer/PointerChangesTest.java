@@ -1,0 +1,92 @@
+package almanac.server.pointer;
+
+import static almanac.server.pointer.PointerGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PointerChangesTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void leaderIsReplacedByANewMemberWithNoColdStart() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.put("key", "kept");
+            Object era = group.service(0).status().get("era");
+            int leader = leaderOf(group, 0, 1, 2);
+            int[] others =
+                    IntStream.of(0, 1, 2).filter(member -> member != leader).toArray();
+
+            group.list(0, 1, 2, 3);
+            // A member that restarts before the newcomer has come must take the group's voters, and not its file's.
+            group.stop(others[0]);
+            group.start(others[0]);
+            group.awaitReady();
+            assertThat(group.service(others[0]).status()).containsEntry("voters", List.of("p0", "p1", "p2"));
+            group.start(3);
+            awaitVoters(group, 0, 1, 2, 3);
+
+            group.list(others[0], others[1], 3);
+            awaitVoters(group, others[0], others[1], 3);
+            group.stop(leader, others[0]);
+            group.put("later", "kept");
+            assertThat(group.service(3).status()).containsEntry("era", era);
+
+            group.stopAll();
+            group.start(others[0], others[1], 3);
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
+    @Test
+    void singleMemberGrowsHandsOverAndOutlivesADeadOneThatIsUnlisted() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
+            group.put("key", "kept");
+            group.list(0, 1);
+            group.start(1);
+            awaitVoters(group, 0, 1);
+
+            await("the newcomer leads", () -> {
+                group.service(0).handOver();
+                return "leader".equals(group.service(1).status().get("role"));
+            });
+            group.put("later", "kept");
+
+            group.stop(0);
+            group.list(1);
+            awaitVoters(group, 1);
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
+    private static int leaderOf(PointerGroup group, int... members) {
+        int[] leader = {-1};
+        await("a member leads", () -> {
+            leader[0] = IntStream.of(members)
+                    .filter(member ->
+                            "leader".equals(group.service(member).status().get("role")))
+                    .findAny()
+                    .orElseThrow();
+            return true;
+        });
+        return leader[0];
+    }
+
+    private static void awaitVoters(PointerGroup group, int... members) {
+        List<String> ids =
+                IntStream.of(members).mapToObj(member -> "p" + member).toList();
+        await(
+                "the voters are " + ids,
+                () -> IntStream.of(members)
+                        .mapToObj(group::service)
+                        .allMatch(member ->
+                                member.isReady() && ids.equals(member.status().get("voters"))));
+    }
+}
