@@ -44,8 +44,11 @@ public sealed interface Request {
 
     record Info() implements Request {}
 
-    /** A lookup with a token that was revoked before the load began. */
-    record Revoked() implements Request {}
+    /** A lookup with a token that has just been made. */
+    record Granted() implements Request {}
+
+    /** A lookup with a token that was revoked by then, or before the load began if that is 0. */
+    record Revoked(long byMicros) implements Request {}
 
     record Edit(String op, String key, @Nullable Map<String, String> row) {}
 

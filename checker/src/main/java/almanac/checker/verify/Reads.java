@@ -44,10 +44,10 @@ final class Reads {
         }
         List<Call> reads = calls.stream().filter(call -> call.key().isEmpty()).toList();
         for (Call read : reads) {
-            if (read.request() instanceof Request.Revoked) {
-                if (read.settled() && history.known.at(read.startMicros() - FRESH_MICROS) > 0) {
-                    report.check(Promise.REVOKED, read.status() == 401, read::toString);
-                }
+            if (read.request() instanceof Request.Revoked revoked) {
+                checkRevoked(read, revoked.byMicros());
+            } else if (read.request() instanceof Request.Granted) {
+                report.check(Promise.REFUSALS, answered(read) || !read.settled(), read::toString);
             } else if (!answered(read)) {
                 checkFailure(read);
             } else if (read.request() instanceof Lookup lookup) {
@@ -67,6 +67,18 @@ final class Reads {
 
     private Timeline copy(Call read) {
         return copies.computeIfAbsent(read.reply().path("copy").asString(), _ -> new Timeline());
+    }
+
+    /** A node that is cut off may not know yet, but then it can't call its own copy current. */
+    private void checkRevoked(Call read, long byMicros) {
+        long dueMicros = read.startMicros() - FRESH_MICROS;
+        if (!read.settled() || history.known.at(dueMicros) == 0 || byMicros > dueMicros) {
+            return;
+        }
+        boolean mayNotKnow = byMicros > 0
+                && (read.reply().path("stale").asBoolean(false)
+                        || !read.reply().path("copy").asString("").equals(read.node()));
+        report.check(Promise.REVOKED, read.status() == 401 || mayNotKnow, read::toString);
     }
 
     private void checkInfo(Call read) {

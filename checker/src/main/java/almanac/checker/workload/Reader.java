@@ -134,12 +134,6 @@ final class Reader {
         return Reply.of(200, Map.of("version", oneVersion ? last.json().path("version") : -1, "digest", digest));
     }
 
-    void trespass(RandomGenerator random, String revokedToken) {
-        Message message =
-                Message.of("GET", session.rowPath(DataFile.key(0))).with("Authorization", "Bearer " + revokedToken);
-        session.call(session.anyNode(random), "", Step.READ, new Request.Revoked(), message, LOOKUP_TIMEOUT);
-    }
-
     Call info(RandomGenerator random, Step step) {
         Message message = Message.of("GET", session.path());
         return session.call(session.anyNode(random), "", step, new Request.Info(), message, LOOKUP_TIMEOUT);

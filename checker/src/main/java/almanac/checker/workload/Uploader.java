@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Flow;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -109,7 +110,7 @@ final class Uploader {
         // The go-ahead says that the base is recorded, so from then on a retry must keep it.
         AtomicLong goAheadMicros = new AtomicLong(Long.MAX_VALUE);
         // Not ofInputStream, which now and then ends a body as if whole after its stream has thrown.
-        BodyPublisher body = BodyPublishers.fromPublisher(connection -> {
+        Flow.Publisher<ByteBuffer> source = connection -> {
             goAheadMicros.set(session.recorder.nowMicros());
             SubmissionPublisher<ByteBuffer> bytes = new SubmissionPublisher<>(Thread::startVirtualThread, 1);
             bytes.subscribe(connection);
@@ -118,13 +119,18 @@ final class Uploader {
                 Session.pause(100);
                 bytes.closeExceptionally(new IOException("Cut short on purpose"));
             });
-        });
-        Map<String, String> headers =
-                method.equals("POST") ? Map.of("Idempotency-Key", key, "Expect", "100-continue") : Map.of();
+        };
+        boolean asks = method.equals("POST") && random.nextInt(3) > 0;
+        BodyPublisher body = random.nextBoolean()
+                ? BodyPublishers.fromPublisher(source)
+                : BodyPublishers.fromPublisher(source, csv.length);
+        Map<String, String> headers = asks
+                ? Map.of("Idempotency-Key", key, "Expect", "100-continue")
+                : method.equals("POST") ? Map.of("Idempotency-Key", key) : Map.of();
         Message message = new Message(method, session.path() + path, body, headers);
         session.call(session.anyNode(random), key, Step.CUT, upload, node -> {
             Reply reply = session.http.send(node, message, CUT_TIMEOUT);
-            return reply.status() == 0 ? Reply.of(0, Map.of("go_ahead_micros", goAheadMicros.get())) : reply;
+            return reply.status() == 0 && asks ? Reply.of(0, Map.of("go_ahead_micros", goAheadMicros.get())) : reply;
         });
     }
 

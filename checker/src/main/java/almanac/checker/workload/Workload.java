@@ -38,6 +38,7 @@ public final class Workload implements AutoCloseable {
     private final Recorder recorder;
     private final Http http;
     private final String revokedToken;
+    private final Almanac admin;
     private final Almanac library;
     private final Lookups client;
     private final SplittableRandom seeds;
@@ -64,7 +65,7 @@ public final class Workload implements AutoCloseable {
         seeds = new SplittableRandom(seed);
         tenant = "check-" + recorder.nowMicros();
         List<URI> urls = cluster.nodes().stream().map(Node::url).toList();
-        Almanac admin = Almanac.connect(urls, cluster.adminToken(), options);
+        admin = Almanac.connect(urls, cluster.adminToken(), options);
         admin.createTenant(tenant);
         Token revoked = admin.createToken(tenant, Token.Access.WRITE);
         admin.revokeToken(tenant, revoked.id());
@@ -126,6 +127,7 @@ public final class Workload implements AutoCloseable {
 
     private void startLoad() {
         every(50, 32, new Batches(tables.stream().map(Clients::session).toList())::send);
+        every(2000, 8, new Tokens(admin, tables.getFirst().session())::grantAndRevoke);
         for (Clients table : tables) {
             Profile profile = table.session().profile;
             Reader reader = table.reader();
@@ -140,7 +142,7 @@ public final class Workload implements AutoCloseable {
             every(500, 1, table.listings()::follow);
             every(4000, 1, table.listings()::commits);
             every(500, 2, random -> reader.info(random, Step.READ));
-            every(2000, 1, random -> reader.trespass(random, revokedToken));
+            every(2000, 1, random -> Tokens.use(table.session(), random, revokedToken, new Request.Revoked(0)));
             if (profile.moves()) {
                 every(3000, 1, random -> setCopies(table.session(), random));
             }

@@ -249,6 +249,22 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void onlyANodeThatIsBehindMayTakeATokenThatWasJustRevoked() {
+        Request revoked = new Request.Revoked(nowMicros);
+        nowMicros += 6_000_000;
+        call("", Step.READ, revoked, 200, "{'version':2,'stale':true,'copy':'serve-1'}");
+        assertThat(broken()).isEmpty();
+        call("", Step.READ, revoked, 200, "{'version':2,'stale':false,'copy':'serve-1'}");
+        assertThat(broken()).containsExactly(Promise.REVOKED);
+    }
+
+    @Test
+    void catchesANewTokenThatIsRefused() {
+        call("", Step.READ, new Request.Granted(), 401, error("unauthorized"));
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
+    }
+
+    @Test
     void catchesAnInternalError() {
         call("", Step.READ, new Request.Info(), 500, error("internal"));
         assertThat(broken()).containsExactly(Promise.CLEAR_ERRORS);

@@ -1,0 +1,44 @@
+package almanac.checker.workload;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
+import almanac.checker.workload.Http.Message;
+import almanac.client.Almanac;
+import almanac.client.AlmanacClientException;
+import almanac.client.Token;
+import java.util.random.RandomGenerator;
+
+/** Makes tokens, uses them and revokes them, while the faults go on. */
+final class Tokens {
+    private static final int USES_AFTER_REVOKING = 20;
+
+    private final Almanac admin;
+    private final Session session;
+
+    Tokens(Almanac admin, Session session) {
+        this.admin = admin;
+        this.session = session;
+    }
+
+    void grantAndRevoke(RandomGenerator random) {
+        Token token;
+        try {
+            token = admin.createToken(session.tenant, Token.Access.READ);
+            use(session, random, token.secret(), new Request.Granted());
+            admin.revokeToken(session.tenant, token.id());
+        } catch (AlmanacClientException _) {
+            return; // The token may work or not.
+        }
+        Request revoked = new Request.Revoked(session.recorder.nowMicros());
+        for (int use = 0; use < USES_AFTER_REVOKING; use++) {
+            Session.pause(500);
+            use(session, random, token.secret(), revoked);
+        }
+    }
+
+    static void use(Session session, RandomGenerator random, String secret, Request request) {
+        Message message = Message.of("GET", session.rowPath(DataFile.key(0))).with("Authorization", "Bearer " + secret);
+        session.call(session.anyNode(random), "", Step.READ, request, message, Reader.LOOKUP_TIMEOUT);
+    }
+}
