@@ -14,6 +14,8 @@ abstract class UnderLoad extends Benchmark {
     /** How long the traffic is measured alone before the work starts, and at least after it ends. */
     private static final Duration MARGIN = Duration.ofSeconds(2);
 
+    private static final Duration LAST_LOOK = Duration.ofSeconds(10);
+
     @Mixin
     LoadOptions load;
 
@@ -63,7 +65,11 @@ abstract class UnderLoad extends Benchmark {
     void measure(Run run, Testbed testbed, Report report) throws IOException, InterruptedException {
         setUp(run, report);
         if (load.startAtSeconds > 0) {
-            Duration left = Duration.between(Instant.now(), Instant.ofEpochSecond(load.startAtSeconds));
+            Instant start = Instant.ofEpochSecond(load.startAtSeconds);
+            // Other runs' tables may have made the balancer move this one's.
+            Thread.sleep(Duration.between(Instant.now(), start.minus(LAST_LOOK)));
+            run.placement.refresh(load.copies);
+            Duration left = Duration.between(Instant.now(), start);
             report.line(
                     left.isNegative() ? "LATE" : "waiting", "%d s", left.abs().toSeconds());
             Thread.sleep(left);

@@ -13,6 +13,7 @@ import almanac.engine.task.Tasks;
 import almanac.format.TableView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +53,9 @@ public final class Copies {
     private final Map<TableName, Copy> copies = new ConcurrentHashMap<>();
     /** For tables without a copy here, the newest version that this node has answered with. The oldest entry goes first. */
     private final SequencedMap<TableName, Long> floors = new LinkedHashMap<>();
+
+    /** Tables that are placed here but don't exist, as after a drop. No other needs a new copy when its pointer moves. */
+    private final Set<TableName> vacant = new HashSet<>();
 
     private final Set<Copy> behind = new LinkedHashSet<>();
     private final NavigableSet<TableName> failedReads =
@@ -194,6 +198,9 @@ public final class Copies {
     /** Every commit comes through here, so it reads the mirror as little as it can. */
     private void follow(TableName name, boolean placementChanged) {
         Copy copy = copies.get(name);
+        if (copy == null && !placementChanged && listed && !vacant.contains(name)) {
+            return;
+        }
         boolean holds = (!placementChanged && copy != null && copy.wanted != null)
                 || node.placement(name).holders().contains(node.id());
         Copy lagging = fallBehind(name, holds);
@@ -205,6 +212,11 @@ public final class Copies {
     /** Notes what the copy should be at, and returns it unless somebody is already taking it there. */
     private @Nullable Copy fallBehind(TableName name, boolean holds) {
         Versioned<Pointer> wanted = holds ? existing(name) : null;
+        if (holds && wanted == null) {
+            vacant.add(name);
+        } else {
+            vacant.remove(name);
+        }
         Copy copy = wanted == null ? copies.get(name) : copies.computeIfAbsent(name, this::newCopy);
         if (copy == null) {
             return null;
