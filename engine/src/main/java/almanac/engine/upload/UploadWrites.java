@@ -15,14 +15,14 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends a builder's uploads to each committer a few hundred kilobytes at a time, tenant by tenant. A storm of them then
+ * Sends a builder's uploads to each committer a quarter of a megabyte at a time, tenant by tenant. A storm of them then
  * queues here, and not in the packs and copies that edits pass through, and it slows down when those do.
  */
 final class UploadWrites {
-    private static final long WINDOW_BYTES = 512 << 10;
+    private static final long WINDOW_BYTES = 256 << 10;
 
     /** A write without a file takes about as much work as this many bytes of one. */
-    private static final long WRITE_BYTES = 8 << 10;
+    private static final long WRITE_BYTES = 4 << 10;
 
     /** A write gives up its place after this long, so that a table that is stuck holds up no other. */
     private static final long TURN_MILLIS = 250;
