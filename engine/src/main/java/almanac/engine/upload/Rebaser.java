@@ -14,6 +14,7 @@ import almanac.format.Layer;
 import almanac.format.MergeCursor;
 import almanac.format.RebaseRule;
 import almanac.format.Run;
+import almanac.format.Schema;
 import almanac.format.Slice;
 import almanac.format.Table;
 import almanac.format.Value;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +36,40 @@ import org.jspecify.annotations.Nullable;
 public final class Rebaser {
     private final Node node;
     private final Upload upload;
-    private final Replacement replacement;
+    private final Schema schema;
+    private final Function<Slice, List<Layer>> uploaded;
+    private final int sliceBytes;
     private final @Nullable Supplier<ObjectWriter> objects;
     private final Lane lane;
 
     /** The committer gives no {@code objects}: its output goes into the pack. */
     public Rebaser(Node node, Upload upload, Replacement replacement, @Nullable Supplier<ObjectWriter> objects) {
+        this(
+                node,
+                upload,
+                replacement.schema(),
+                _ -> replacement.layers(),
+                node.sizes().sliceBytes(),
+                objects);
+    }
+
+    /** Keeps pace with the files as they are saved. Its slices are small, so that little is left after the last file. */
+    Rebaser(Node node, Upload upload, Schema schema, GrowingBase base, Supplier<ObjectWriter> objects) {
+        this(node, upload, schema, base::layersFor, node.sizes().sliceBytes() / 8, objects);
+    }
+
+    private Rebaser(
+            Node node,
+            Upload upload,
+            Schema schema,
+            Function<Slice, List<Layer>> uploaded,
+            int sliceBytes,
+            @Nullable Supplier<ObjectWriter> objects) {
         this.node = node;
         this.upload = upload;
-        this.replacement = replacement;
+        this.schema = schema;
+        this.uploaded = uploaded;
+        this.sliceBytes = sliceBytes;
         this.objects = objects;
         this.lane = objects == null ? Lane.PROMPT : Lane.BULK;
     }
@@ -50,18 +77,18 @@ public final class Rebaser {
     /** Extends the work so far to the table's version. Throws the upload's refusal if there is one. */
     public Rebased advance(Table table, Rebased soFar) {
         upload.check(table);
-        upload.checkColumns(table, replacement.schema());
+        upload.checkColumns(table, schema);
         List<Run> runs = new ArrayList<>(table.snapshot().edits());
         runs.removeIf(run -> run.newest() <= soFar.through());
         if (runs.isEmpty()) {
             return soFar.and(table.version(), Commit.NO_CHANGE, Commit.NO_CHANGE, soFar.counts());
         }
         List<Layer> layers = Run.layers(runs);
-        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+        int bits = Slice.bitsFor(layers, sliceBytes);
         Round round = new Round(table, soFar, Run.bytes(runs), bits);
         for (int index = 0; index < 1 << bits; index++) {
             Slice slice = new Slice(bits, index);
-            round.rebase(node.layers().open(layers, table.hash(), slice, lane));
+            round.rebase(node.layers().open(layers, table.hash(), slice, lane), slice);
             round.edits.endSlice(slice);
             round.report.endSlice(slice);
         }
@@ -79,16 +106,16 @@ public final class Rebaser {
         Round(Table table, Rebased soFar, long bytes, int sliceBits) {
             this.table = table;
             this.soFar = soFar;
-            this.rule = new RebaseRule(table.schema(), replacement.schema(), upload.base(), upload.overwrite());
+            this.rule = new RebaseRule(table.schema(), schema, upload.base(), upload.overwrite());
             this.edits = new RunWriter(node, objects, bytes, sliceBits);
             this.report = new RunWriter(node, objects, bytes, sliceBits);
             this.counts = soFar.counts();
         }
 
-        void rebase(MergeCursor cursor) {
+        void rebase(MergeCursor cursor, Slice slice) {
             Map<Key, Entry> entries = node.compute(() -> newEntries(cursor));
             var oldRows = find(Table.layers(List.of(), table.base().files()), entries, rule::needsOld);
-            var freshRows = find(replacement.layers(), entries, rule::needsFresh);
+            var freshRows = find(uploaded.apply(slice), entries, rule::needsFresh);
             var earlierFates = find(Run.layers(soFar.report()), entries, _ -> true);
             Map<Key, Value> old = node.await(oldRows);
             Map<Key, Value> fresh = node.await(freshRows);

@@ -26,6 +26,7 @@ import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, and its rows are sorted as they arrive.
  *   <li><b>Build</b>: the rows become data files, each saved and then fetched by the copies, while edits flow on.
- *   <li><b>Stage</b>: the table's edits are rebased onto the new files, and the copies finish fetching.
+ *       The table's edits are rebased onto the files as they come.
+ *   <li><b>Stage</b>: the edits that came meanwhile are rebased, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
  *
@@ -56,6 +58,7 @@ final class UploadWorkflow {
     private Upload upload;
     private PointerStore.Condition guard;
     private @Nullable String digest;
+    private Rebased rebased = Rebased.NOTHING;
     private int files;
     private int filesDone;
     private long roomBytes;
@@ -98,21 +101,22 @@ final class UploadWorkflow {
         roomBytes = quotas.roomFor(upload.table());
         RowSorter.Sort sort = sorter.sort(spills, upload.options().duplicates());
         files = 1 << sort.partitionBits();
-        FileRef[] data = new FileRef[files];
-        Tasks.forEach(node.scheduler(), files, sort.parallelism(), partition -> {
-            checkedTable();
-            FileRef file = FileRef.inlineKeyed(node.await(sort.file(partition)));
-            roomBytes -= file.length();
-            if (roomBytes < 0) {
-                throw quotas.noRoom(upload.table());
-            }
-            boolean fitsPack = files == 1 && node.sizes().inlineBytes() >= file.length();
-            data[partition] = fitsPack ? file : objects.save(Address.Kind.BASE, file);
-            staging.add(List.of(data[partition]));
-            filesDone++;
-        });
-        Replacement built = new Replacement(schema, new FileSet(List.of(data)), List.of());
-        if (upload.resumable() && data[0].address() instanceof Address.Stored) {
+        GrowingBase base = new GrowingBase(node, sort.partitionBits());
+        Rebaser rebaser = new Rebaser(node, upload, schema, base, () -> objects);
+        CompletableFuture<Rebased> rebasing = node.scheduler().spawn(() -> rebaser.advance(checkedTable(), rebased));
+        try {
+            Tasks.forEach(
+                    node.scheduler(),
+                    files,
+                    sort.parallelism(),
+                    partition -> base.add(partition, save(sort, partition)));
+        } finally {
+            base.abandon();
+            // Its runs may expire during a long build. The next round then starts over, and meets any refusal again.
+            rebased = node.await(rebasing.exceptionally(_ -> Rebased.NOTHING));
+        }
+        Replacement built = new Replacement(schema, base.whole(), List.of());
+        if (upload.resumable() && built.data().files().getFirst().address() instanceof Address.Stored) {
             checkpoint(built);
         }
         return built;
@@ -134,7 +138,7 @@ final class UploadWorkflow {
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
         Rebaser rebaser = new Rebaser(node, upload, replacement, () -> objects);
         Table table = checkedTable();
-        Rebased rebased = rebaser.advance(table, Rebased.NOTHING);
+        rebased = rebaser.advance(table, rebased);
         if (upload.options().dryRun()) {
             List<Layer> after = Table.layers(rebased.editsOver(replacement), replacement.data());
             Preview preview = Preview.compare(node, table, replacement.schema(), after);
@@ -165,6 +169,20 @@ final class UploadWorkflow {
 
     private Outcome close(Outcome.Ended end) {
         return writes.send(upload.table(), new Operation.CloseUpload(upload, guard, end));
+    }
+
+    private FileRef save(RowSorter.Sort sort, int partition) {
+        checkedTable();
+        FileRef file = FileRef.inlineKeyed(node.await(sort.file(partition)));
+        roomBytes -= file.length();
+        if (roomBytes < 0) {
+            throw quotas.noRoom(upload.table());
+        }
+        boolean fitsPack = files == 1 && node.sizes().inlineBytes() >= file.length();
+        FileRef saved = fitsPack ? file : objects.save(Address.Kind.BASE, file);
+        staging.add(List.of(saved));
+        filesDone++;
+        return saved;
     }
 
     private void checkSize(List<RowSorter.Spill> spills) {
