@@ -53,6 +53,8 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(APPEND_BYTES + 8));
         Log.Appender.setInstallSnapshotEnabled(properties, false);
         Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(snapshotBytes / 4));
+        // The log's writer fills so much with zeros at a time, while every swap waits. The default is 4 MiB.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf(256 << 10));
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setPurgeGap(properties, 1);
         return properties;
