@@ -7,8 +7,6 @@ import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +16,6 @@ import java.util.concurrent.CompletableFuture;
 final class OpenFiles {
     /** A process may have only some 65,000. Files beyond these live on the heap, as small ones do. */
     private static final int MAX_MAPS = 40_000;
-
-    /** Each that lacks the file costs a round trip, and each that has just frozen 2 s. */
-    private static final int MOST_NEIGHBOURS = 8;
 
     private static final class Open {
         final CompletableFuture<KeyedFile> file;
@@ -62,41 +57,13 @@ final class OpenFiles {
         return entry.file;
     }
 
-    /**
-     * Acquires files of a table that staging didn't bring. Where it has many copies, its data files are sought on the
-     * other holders first, and in an order of this node's own, so that copies made together find files on each other.
-     */
+    /** Acquires those of a table's files that aren't in the map yet, and adds them to it. */
     void acquireAll(TableName table, List<FileRef> files, Map<FileRef, CompletableFuture<KeyedFile>> into) {
-        List<String> holders = files.stream().anyMatch(OpenFiles::isData)
+        List<String> holders = files.stream().anyMatch(LateRoutes::isData)
                 ? node.placement(table).holders()
                 : List.of();
-        List<String> others = new ArrayList<>(holders);
-        others.removeIf(id -> id.equals(node.id()) || !node.members().isLive(id));
-        boolean many = holders.size() > Spread.FEW_COPIES;
-        if (many) {
-            Collections.rotate(files, files.size() * holders.indexOf(node.id()) / holders.size());
-        }
-        for (FileRef file : files) {
-            MappedFiles.Route route = many && isData(file) && !open.containsKey(file)
-                    ? new MappedFiles.Route(someOf(others), true)
-                    : MappedFiles.Route.STORE;
-            if (!into.containsKey(file)) {
-                into.put(file, acquire(file, route));
-            }
-        }
-    }
-
-    private List<String> someOf(List<String> nodes) {
-        List<String> left = new ArrayList<>(nodes);
-        List<String> chosen = new ArrayList<>();
-        while (!left.isEmpty() && chosen.size() < MOST_NEIGHBOURS) {
-            chosen.add(left.remove(Math.floorMod(node.scheduler().random(), left.size())));
-        }
-        return chosen;
-    }
-
-    private static boolean isData(FileRef file) {
-        return file.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.BASE;
+        LateRoutes.plan(files, node.id(), holders, node.members()::isLive, node.scheduler()::random)
+                .forEach((file, route) -> into.computeIfAbsent(file, _ -> acquire(file, route)));
     }
 
     /** Onto the heap, with nothing to release. Any thread may call this. */
