@@ -5,6 +5,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -15,10 +16,13 @@ final class HttpNode {
     /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
     private static final int FROZEN_FACTOR = 10;
 
+    private static final long EASING_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private final HttpClient http;
     private final URI url;
     private final AtomicLong probedAtNanos = new AtomicLong(System.nanoTime() - PROBE_GAP_NANOS);
     private volatile long heardAtNanos = System.nanoTime();
+    private volatile long backAtNanos = System.nanoTime() - EASING_NANOS;
     private volatile boolean suspect;
 
     HttpNode(HttpClient http, URI url) {
@@ -37,6 +41,12 @@ final class HttpNode {
 
     boolean isSuspect() {
         return suspect;
+    }
+
+    /** A node that has just come back has no compiled code, so it sits out most of its turns at first, and then fewer. */
+    boolean sitsOut() {
+        double eased = (double) (System.nanoTime() - backAtNanos) / EASING_NANOS;
+        return eased < 1 && ThreadLocalRandom.current().nextDouble() > eased * eased;
     }
 
     /** For a caller that has waited since then and asks now and again. Past its patience, the node is probed. */
@@ -59,6 +69,9 @@ final class HttpNode {
                     .build();
             http.sendAsync(request, BodyHandlers.discarding()).thenAccept(response -> {
                 heardAtNanos = System.nanoTime();
+                if (suspect) {
+                    backAtNanos = heardAtNanos;
+                }
                 suspect = response.statusCode() != 200;
             });
         }

@@ -92,6 +92,8 @@ final class Transport {
             if (node.isSuspect()) {
                 node.probe();
                 cost += 3;
+            } else if (node.sitsOut()) {
+                cost += 1;
             }
             if (cost < bestCost) {
                 best = node;

@@ -77,6 +77,23 @@ class RetriesTest {
     }
 
     @Test
+    void nodeThatSaidItWasStoppingGetsFewCallsWhenItIsBack() {
+        Answer stopping =
+                new Answer(503, "{\"error\":{\"code\":\"unavailable\",\"message\":\"\",\"stopping\":true}}", Map.of());
+        AtomicInteger calls = new AtomicInteger();
+        FakeHttpNode restarted = new FakeHttpNode(request -> calls.incrementAndGet() == 1 ? stopping : SAVED);
+        nodes.addAll(List.of(restarted, new FakeHttpNode(request -> SAVED)));
+        Table table = Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", PATIENT)
+                .table("acme/prices");
+
+        for (int edit = 0; edit < 40; edit++) {
+            table.delete("a");
+        }
+
+        assertThat(calls.get()).isBetween(1, 17);
+    }
+
+    @Test
     void committerThatTheUserDidNotNameGetsNoCalls() {
         try (FakeHttpNode stranger = new FakeHttpNode(request -> SAVED)) {
             Table table = answering(

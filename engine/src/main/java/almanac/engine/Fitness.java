@@ -43,7 +43,9 @@ final class Fitness implements Members.Self {
         if (fitSinceMillis == null || !hasLoaded.getAsBoolean()) {
             fitSinceMillis = node.nowMillis();
         }
-        return Math.min(most, share(node.nowMillis() - fitSinceMillis, WARM_UP_MILLIS));
+        // The share grows with the square of the time, since the first seconds are by far the slowest.
+        long fitMillis = Math.min(node.nowMillis() - fitSinceMillis, WARM_UP_MILLIS);
+        return Math.min(most, share(fitMillis * fitMillis / WARM_UP_MILLIS, WARM_UP_MILLIS));
     }
 
     boolean isWarmingUp() {

@@ -2,17 +2,20 @@ package almanac.cli.bench;
 
 import almanac.server.config.NodeConfig;
 import io.netty.channel.EventLoop;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests the way the Java client does by default. One that fails, or has no answer for half a second, is also
- * sent to another node, and the first gets no more until it answers a health probe. Use it only on its loop.
+ * sent to another node, and the first gets no more until it answers a health probe, and then few at first. Use it only on its loop.
  */
 final class HedgingNodes {
     private static final long FIRST_PATIENCE_MILLIS = 500;
@@ -22,10 +25,13 @@ final class HedgingNodes {
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final int CONNECTIONS_PER_NODE = 1024;
 
+    private static final double EASING_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private final EventLoop loop;
     private final List<HttpNode> nodes;
     private final Findings findings;
     private final Set<HttpNode> suspects = new HashSet<>();
+    private final Map<HttpNode, Long> backAtNanos = new HashMap<>();
     private int turn;
 
     HedgingNodes(EventLoop loop, List<NodeConfig> nodes, Credentials credentials, Findings findings) {
@@ -44,14 +50,24 @@ final class HedgingNodes {
 
     /** The next node that is not suspect, or just the next. */
     private HttpNode choose() {
-        for (int step = 1; step <= nodes.size(); step++) {
-            if (!suspects.contains(nodes.get((turn + step) % nodes.size()))) {
-                turn += step - 1;
-                break;
+        turn = (turn + 1) % nodes.size();
+        HttpNode best = nodes.get(turn);
+        for (int step = 0; step < nodes.size(); step++) {
+            HttpNode node = nodes.get((turn + step) % nodes.size());
+            if (!suspects.contains(node)) {
+                if (!sitsOut(node)) {
+                    return node;
+                }
+                best = node;
             }
         }
-        turn = (turn + 1) % nodes.size();
-        return nodes.get(turn);
+        return best;
+    }
+
+    private boolean sitsOut(HttpNode node) {
+        Long sinceNanos = backAtNanos.get(node);
+        double eased = sinceNanos == null ? 1 : (System.nanoTime() - sinceNanos) / EASING_NANOS;
+        return ThreadLocalRandom.current().nextDouble() > eased * eased;
     }
 
     private void suspect(HttpNode node) {
@@ -64,6 +80,7 @@ final class HedgingNodes {
         Runnable probe = () -> node.send(Request.get("/health").within(1), reply -> {
             if (reply.isSuccess()) {
                 suspects.remove(node);
+                backAtNanos.put(node, System.nanoTime());
             } else {
                 probeLater(node);
             }
@@ -118,7 +135,7 @@ final class HedgingNodes {
 
         private void failed(HttpNode node, Reply reply) {
             findings.error("edit " + reply.errorCode());
-            if (reply.status() == 0) {
+            if (reply.status() == 0 || reply.text().contains("\"stopping\":true")) {
                 suspect(node);
             }
             loop.schedule(() -> attemptBeside(node), pauseMillis, TimeUnit.MILLISECONDS);
