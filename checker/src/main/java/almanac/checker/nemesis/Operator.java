@@ -28,6 +28,7 @@ final class Operator {
             case REPLACE_WORKER -> replace(worker());
             case REPLACE_STORE -> replace("store");
             case REPLACE_POINTER -> replace("pointer");
+            case REPLACE_POINTER_UNDER_FAULTS -> new Stops(scene).replacePointerUnderFaults();
             case STOP -> new Stops(scene).stop();
             case INTERRUPTED_STOP -> new Stops(scene).interruptStop();
             case STOP_UNDER_FAULT -> new Stops(scene).stopUnderFault();

@@ -4,10 +4,11 @@ import almanac.checker.workload.Cluster.Node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** Planned stops of nodes that are safe to stop, alone and mixed with faults. */
+/** Planned stops of nodes that are safe to stop, and the commands that make them, mixed with faults. */
 final class Stops {
-    private static final int FAULTS_IN_A_RESTART = 4;
+    private static final int FAULTS_IN_A_COMMAND = 4;
 
     private final Scene scene;
     private final LocalCluster local;
@@ -56,31 +57,59 @@ final class Stops {
         scene.note(Kind.STOP_UNDER_FAULT.label(), List.of(node, successor), start);
     }
 
-    /** The command may give up. {@code up} must then make the cluster whole. */
     void restartUnderFaults() throws IOException, InterruptedException {
+        underFaults(Kind.RESTART_UNDER_FAULTS.label(), 12_000, this::anyNode, "cluster", "restart");
+    }
+
+    /** Adds a member and removes an older one, often the leader. A change that gives up is finished as the docs say. */
+    void replacePointerUnderFaults() throws IOException, InterruptedException {
+        Node old = scene.random().nextBoolean() ? leader() : scene.oneOf("pointer");
+        String roles = String.join(",", old.roles());
+        int before = local.cluster().nodes().size();
+        Supplier<Node> victims = () -> scene.random().nextBoolean() ? leader() : scene.oneOf("pointer");
+        underFaults("add-under-faults", 8000, victims, "cluster", "add", roles);
+        finishChange(before + 1, "cluster", "add", roles);
+        underFaults("remove-under-faults", 4000, victims, "cluster", "remove", old.id());
+        finishChange(before, "cluster", "remove", old.id());
+        local.kill(List.of(old));
+    }
+
+    private void finishChange(int nodes, String... words) throws IOException, InterruptedException {
+        local.operate("cluster", "restart", "--changed");
+        scene.awaitWhole(true);
+        if (local.cluster().nodes().size() != nodes) {
+            local.operate(words);
+            scene.awaitWhole(true);
+        }
+    }
+
+    /** The command may give up. {@code up} must then make the cluster ready. */
+    private void underFaults(String label, int mostGapMillis, Supplier<Node> victims, String... words)
+            throws IOException, InterruptedException {
         long start = scene.nowMicros();
-        Command restart = local.begin("cluster", "restart");
-        for (int made = 0; made < FAULTS_IN_A_RESTART; made++) {
-            if (restart.process().waitFor(Duration.ofMillis(scene.random().nextInt(2000, 12_000)))) {
+        Command command = local.begin(words);
+        for (int made = 0; made < FAULTS_IN_A_COMMAND; made++) {
+            if (command.process().waitFor(Duration.ofMillis(scene.random().nextInt(2000, mostGapMillis)))) {
                 break;
             }
             local.followProcesses();
-            Node node = anyNode();
+            Node node = victims.get();
             if (local.isRunning(node)) {
                 killOrPause(node);
             }
         }
-        boolean finished = restart.succeeds();
+        boolean finished = command.succeeds();
         local.operate("up");
-        scene.note(
-                Kind.RESTART_UNDER_FAULTS.label() + (finished ? "" : "-given-up"),
-                local.cluster().nodes(),
-                start);
+        scene.note(label + (finished ? "" : "-given-up"), local.cluster().nodes(), start);
+    }
+
+    private Node leader() {
+        return local.pointerLeader().orElseGet(() -> scene.oneOf("pointer"));
     }
 
     private Node anyNode() {
         return scene.random().nextInt(5) == 0
-                ? local.pointerLeader().orElseGet(() -> scene.oneOf("pointer"))
+                ? leader()
                 : scene.oneOf("pointer", "store", "commit", "commit", "build", "serve", "serve");
     }
 

@@ -36,7 +36,7 @@ final class Outages {
     private static final Set<String> MOVE_COPIES = Set.of("add-serve", "drain-serve", "remove-serve");
 
     /** Nodes stop one at a time, each when it is safe to stop. */
-    private static final Set<String> PLANNED_STOPS = Set.of("stop", "rolling-restart");
+    private static final Set<String> PLANNED_STOPS = Set.of("stop", "rolling-restart", "add-pointer", "remove-pointer");
 
     private static final String FILLING_DISKS = "filling-disks";
 
@@ -44,6 +44,10 @@ final class Outages {
     private static final int ENOUGH_LOOKUPS = 20;
 
     private Outages() {}
+
+    static boolean fillsDisk(Fault fault) {
+        return fault.kind().equals(FILLING_DISKS) || fault.kind().equals("full-disk");
+    }
 
     static void check(List<Fault> faults, List<Call> calls, Report report) {
         // A table whose number of copies changes may be down to one.

@@ -1,11 +1,13 @@
 package almanac.checker.verify;
 
+import almanac.checker.record.Entry.Fault;
 import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Seen;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -14,11 +16,17 @@ import java.util.stream.LongStream;
 final class Refusals {
     private static final int UPLOADS_KEPT = 3;
 
+    /** Nodes learn of free space by probing. */
+    private static final long FULL_AFTERWARDS_MICROS = 1_000_000;
+
     private final History history;
     private final Model model;
     private final long historyMicros;
+    private final List<Fault> fullDisks;
 
-    Refusals(History history, long historySeconds) {
+    /** @param fullDisks the faults that left a disk short of room */
+    Refusals(History history, long historySeconds, List<Fault> fullDisks) {
+        this.fullDisks = fullDisks;
         this.history = history;
         model = history.model;
         historyMicros = historySeconds * 1_000_000;
@@ -72,6 +80,12 @@ final class Refusals {
                                 && (expired(restore.version(), write.endMicros()) || !model.exists(restore.version()))
                         || declared != null
                                 && expired(request instanceof Request.Undo ? base - 1 : base, write.endMicros());
+            // An upload in parts that met a full disk has ended, as a poll or its next commit is told.
+            case "storage_full", "upload_closed" ->
+                write.openedBase() >= 0
+                        && fullDisks.stream()
+                                .anyMatch(fault -> fault.startMicros() < write.endMicros()
+                                        && write.startMicros() < fault.endMicros() + FULL_AFTERWARDS_MICROS);
             case "invalid_csv" -> request instanceof Request.Upload upload && upload.intent() == Intent.BROKEN_FILE;
             default -> false;
         };

@@ -23,18 +23,21 @@ import org.jspecify.annotations.Nullable;
 public final class Verifier {
     private final Report report = new Report();
     private final long historySeconds;
+    private final List<Fault> fullDisks;
     private final Map<String, Table> tables = new HashMap<>();
 
     /** A table as one cluster left it. */
     private record Table(History history, Map<String, Write> writes) {}
 
-    private Verifier(long historySeconds) {
+    private Verifier(long historySeconds, List<Fault> fullDisks) {
+        this.fullDisks = fullDisks;
         this.historySeconds = historySeconds;
     }
 
     public static Report verify(List<? extends Entry> record) {
-        Verifier verifier =
-                new Verifier(only(Entry.Run.class, record).getFirst().historySeconds());
+        Verifier verifier = new Verifier(
+                only(Entry.Run.class, record).getFirst().historySeconds(),
+                only(Fault.class, record).stream().filter(Outages::fillsDisk).toList());
         Report report = verifier.report;
         List<Call> calls = only(Call.class, record);
         List<Recovered> recoveries = only(Recovered.class, record);
@@ -88,7 +91,7 @@ public final class Verifier {
     }
 
     private int misfit(String name, List<Call> calls, Start start) {
-        Verifier trial = new Verifier(historySeconds);
+        Verifier trial = new Verifier(historySeconds, fullDisks);
         trial.verifyTable(name, calls, start);
         return trial.report.broken().size();
     }
@@ -107,7 +110,7 @@ public final class Verifier {
     private Table verifyTable(String name, List<Call> calls, Start start) {
         List<Call> reads = calls.stream().filter(call -> call.key().isEmpty()).toList();
         History history = new History(name, start, reads, report);
-        Refusals refusals = new Refusals(history, historySeconds);
+        Refusals refusals = new Refusals(history, historySeconds, fullDisks);
         for (Write write : start.writes()) {
             if (write.refused()) {
                 refusals.check(write, report);

@@ -265,6 +265,16 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void anUploadInPartsMayBeClosedOnlyByAFullDisk() {
+        long start = nowMicros;
+        call("parts", Step.OPEN, EMPTY_FILE, 200, "{'upload':'u','base':2}");
+        call("parts", Step.WRITE, EMPTY_FILE, 409, error("upload_closed"));
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
+        record.add(new Entry.Fault("full-disk", List.of("build-1"), start, nowMicros));
+        assertThat(broken()).isEmpty();
+    }
+
+    @Test
     void catchesAnInternalError() {
         call("", Step.READ, new Request.Info(), 500, error("internal"));
         assertThat(broken()).containsExactly(Promise.CLEAR_ERRORS);
