@@ -27,6 +27,7 @@ final class KnownSettings {
             number("pointer_election_millis", 10, 60_000),
             number("pointer_snapshot_bytes", 1, 1L << 40),
             number("pointer_feed_bytes", 1, 1L << 40),
+            number("pointer_leader_feed_rate", 0, 1L << 40),
             number("store_capacity_bytes", 1, Long.MAX_VALUE),
             number("store_log_file_bytes", 1, 1 << 30),
             number("store_sync_slice_mib", 1, 1024),

@@ -1,7 +1,9 @@
 package almanac.server.pointer;
 
+import almanac.engine.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.format.Decoder;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;
 import java.util.List;
@@ -10,9 +12,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Reads the feed from a follower while that has prompt news, which leaves the leader to the swaps. Whenever it hasn't,
- * the leader answers. So a follower that is frozen, cut off or behind costs a reader one short wait. Used only on the
- * calls' event loop.
+ * Reads the feed from the leader, or under heavy traffic from a follower, which leaves the leader to the swaps. A follower
+ * learns of a commit only with the next entry, so in light traffic its news would be late. Whenever it has no prompt news
+ * the leader answers, so one that is frozen, cut off or behind costs a reader one short wait. Used only on the calls'
+ * event loop.
  */
 final class FeedRoute {
     private static final long PATIENCE_MILLIS = 50;
@@ -20,15 +23,23 @@ final class FeedRoute {
     /** A silent feed is how a node learns that it has lost the leader, so a follower mustn't hide that for long. */
     private static final long LEADER_HEARD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final Supplier<List<NodeConfig>> members;
+    private static final long RATE_SPAN_MILLIS = 500;
+    /** Swaps a second, times the nodes that mirror them. */
+    private static final long LEADER_FEED_RATE = 150_000;
+
+    private final Supplier<ClusterConfig> cluster;
     private final MemberCalls calls;
     private final LeaderRoute route;
     private int turn = ThreadLocalRandom.current().nextInt();
     private long shunUntilNanos = System.nanoTime();
     private long committedRevision;
+    private long spanStartNanos = System.nanoTime();
+    private long spanStartRevision = Long.MAX_VALUE;
+    private boolean heavy;
 
-    FeedRoute(Supplier<List<NodeConfig>> members, MemberCalls calls, LeaderRoute route) {
-        this.members = members;
+    FeedRoute(Supplier<ClusterConfig> cluster, MemberCalls calls, LeaderRoute route) {
+        this.cluster = cluster;
+        this.heavy = isHeavy(0);
         this.calls = calls;
         this.route = route;
     }
@@ -45,21 +56,38 @@ final class FeedRoute {
         Supplier<Future<Changes>> fromLeader =
                 () -> route.call(uri, MemberCalls.EMPTY, deadlineNanos).map(FeedRoute::read);
         Report leader = route.leaderHeardWithin(LEADER_HEARD_NANOS);
-        List<NodeConfig> listed = members.get();
-        if (leader == null || listed.size() == 1 || System.nanoTime() - shunUntilNanos < 0) {
+        measureTraffic(revision);
+        if (!heavy || leader == null || System.nanoTime() - shunUntilNanos < 0) {
             return fromLeader.get();
         }
-        return fromFollower(listed, leader, uri).recover(_ -> {
+        return fromFollower(leader, uri).recover(_ -> {
             shunUntilNanos = System.nanoTime() + SHUN_NANOS;
             turn++;
             return fromLeader.get();
         });
     }
 
-    private Future<Changes> fromFollower(List<NodeConfig> listed, Report leader, String uri) {
-        List<NodeConfig> followers = listed.stream()
+    private void measureTraffic(long revision) {
+        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - spanStartNanos);
+        if (millis >= RATE_SPAN_MILLIS) {
+            heavy = isHeavy(Math.max(0, revision - spanStartRevision) * 1000 / millis);
+            spanStartNanos = System.nanoTime();
+            spanStartRevision = revision;
+        }
+    }
+
+    private boolean isHeavy(long swapsPerSecond) {
+        ClusterConfig config = cluster.get();
+        return swapsPerSecond * config.nodes().size() >= config.setting("pointer_leader_feed_rate", LEADER_FEED_RATE);
+    }
+
+    private Future<Changes> fromFollower(Report leader, String uri) {
+        List<NodeConfig> followers = cluster.get().with(Role.POINTER).stream()
                 .filter(member -> !member.id().equals(leader.id()))
                 .toList();
+        if (followers.isEmpty()) {
+            return Future.failedFuture("there is no follower");
+        }
         return calls.post(
                         followers.get(Math.floorMod(turn, followers.size())),
                         uri + "&least=" + committedRevision + "&group="

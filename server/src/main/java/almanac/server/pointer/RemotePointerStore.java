@@ -30,20 +30,20 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
     private final FeedRoute feed;
     private final EntryQueue entries;
     private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
-    private volatile List<NodeConfig> members;
+    private volatile ClusterConfig cluster;
     private volatile boolean closed;
 
     public RemotePointerStore(ClusterConfig cluster, PeerNetwork network) {
-        this.members = cluster.with(Role.POINTER);
+        this.cluster = cluster;
         this.calls = new MemberCalls(network);
-        LeaderRoute route = new LeaderRoute(() -> members, calls);
-        this.feed = new FeedRoute(() -> members, calls, route);
+        LeaderRoute route = new LeaderRoute(() -> this.cluster.with(Role.POINTER), calls);
+        this.feed = new FeedRoute(() -> this.cluster, calls, route);
         this.entries = new EntryQueue(route, feed::noteCommitted);
     }
 
     /** Takes in a changed cluster.json. */
-    public void learn(ClusterConfig cluster) {
-        members = cluster.with(Role.POINTER);
+    public void learn(ClusterConfig changed) {
+        cluster = changed;
     }
 
     /** Swaps that take more than 16 MiB together go as several entries, one after the other. */
@@ -88,7 +88,7 @@ public final class RemotePointerStore implements PointerStore, AutoCloseable {
 
     /** Any member will do, which spreads a crowd of readers and mostly spares the leader. */
     private CompletableFuture<Changes> resync(long leastRevision) {
-        List<NodeConfig> order = new ArrayList<>(members);
+        List<NodeConfig> order = new ArrayList<>(cluster.with(Role.POINTER));
         Collections.shuffle(order);
         String uri = Wire.RESYNC + "?least=" + leastRevision;
         CompletableFuture<Changes> answer = new CompletableFuture<>();

@@ -140,7 +140,8 @@ class PointerStallTest {
 
     @Test
     void readersGetEverySwapPastAFollowerThatStandsStill() throws IOException {
-        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
+        try (PointerGroup group = PointerGroup.started(
+                folder, 3, Map.of("pointer_election_millis", "1000", "pointer_leader_feed_rate", "0"))) {
             String stalled = "p" + (leader(group) + 1) % 3;
             CompletableFuture<Boolean> thawed = new CompletableFuture<>();
             CodeInjectionForTesting.put(
