@@ -21,8 +21,16 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
 
     /** The leader, if this member is one of its voters or is meant to become one. */
     Optional<Report> welcomingLeader() {
-        return leader().filter(leader ->
-                leader.voters().contains(self.id()) || leader.listed().contains(self.id()));
+        return leader().filter(leader -> leader.voters().contains(self.id())
+                || (leader.voters().size() > 1 && leader.listed().contains(self.id())));
+    }
+
+    /**
+     * Whether this is the only voter, and more members are listed and answer. It then stops for a cold start, whose empty
+     * disks make the era leap. Restored with its old cluster.json, it founds groups alone, which must never outrank theirs.
+     */
+    boolean soleVoterHasCompany() {
+        return self.voters().equals(List.of(self.id())) && alike().size() > 1 && absent().isEmpty();
     }
 
     /** The founder of a new group that counted this member in. */
@@ -151,7 +159,9 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
     private boolean mayStillVote(String id) {
         return all().filter(member -> member.id().equals(id))
                 .findAny()
-                .map(member -> !hasLeftGroup(member))
+                // Ratis has a newcomer refuse all votes until a leader has told it that it is in.
+                .map(member -> !hasLeftGroup(member)
+                        && (member.phase() != Phase.RUNNING || member.voters().contains(id)))
                 .orElseGet(() -> !isForced() && self.listed().contains(id));
     }
 

@@ -274,6 +274,11 @@ final class Member implements AutoCloseable {
             stop();
             return;
         }
+        if (census.soleVoterHasCompany()) {
+            note("no longer the only member; stopping for a cold start");
+            stop();
+            return;
+        }
         if (run.isBehindLeadersLog() && census.furthestAhead().isPresent()) {
             skipAhead(run, census.furthestAhead().get());
             return;

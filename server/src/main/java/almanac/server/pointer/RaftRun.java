@@ -29,6 +29,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -179,10 +180,11 @@ final class RaftRun implements AutoCloseable {
         }
     }
 
-    /** By the last configuration in the log, committed or not, as Raft counts. */
+    /** By the last configuration in the log, committed or not, as Raft counts. A newcomer's log counts once it may vote. */
     List<String> voters() {
         List<String> voters = idsOf(division.getRaftConf().getCurrentPeers());
-        return voters.isEmpty() ? votersAtStart : voters;
+        boolean starting = division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+        return voters.isEmpty() || starting ? votersAtStart : voters;
     }
 
     List<String> formerVoters() {

@@ -66,6 +66,36 @@ class PointerChangesTest {
         }
     }
 
+    @Test
+    void machineRestoredFromWhenItWasTheOnlyMemberTakesNoSwapWithIt() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
+            group.put("key", "kept");
+            group.stop(0);
+            group.saveDisk(0);
+            group.start(0);
+            group.awaitReady();
+            group.list(0, 1, 2);
+            group.start(1, 2);
+            awaitVoters(group, 0, 1, 2);
+            group.put("later", "kept");
+
+            // Its cluster.json is as old as its disk, so it founds a group of its own. Twice, as it restarts.
+            group.stop(0);
+            group.rollBack(0);
+            group.list(0);
+            for (int start = 0; start < 2; start++) {
+                group.start(0);
+                group.awaitRole(0, "leader");
+                group.stop(0);
+            }
+
+            group.list(0, 1, 2);
+            group.stopAll();
+            group.startAll();
+            assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
     private static int leaderOf(PointerGroup group, int... members) {
         int[] leader = {-1};
         await("a member leads", () -> {

@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Answers that S3 may give and a healthy server doesn't, from a scripted server on loopback. */
 @Timeout(120)
@@ -109,6 +111,20 @@ class S3FailureTest {
                             .toList()
                             .forEach(call -> assertFails(call, "unavailable"));
                 }
+            }
+        }
+    }
+
+    @Test
+    void repliesThatAreCutUseUpNoConnections() throws IOException {
+        try (ServerSocket cutting = new ServerSocket(StoreCluster.freePort(), 50, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> answerAll(cutting, "HTTP/1.1 200 OK\r\nAccept-Ranges: byt"));
+            Map<String, String> there = new HashMap<>(settings);
+            there.put("s3_endpoint", "http://127.0.0.1:" + cutting.getLocalPort());
+            // Each attempt of the call needs the one connection.
+            try (S3Client client = S3Settings.of(there, KEYS).client(1, Duration.ofSeconds(30))) {
+                assertThatThrownBy(() -> client.listObjectsV2(list -> list.bucket("almanac")))
+                        .hasMessageStartingWith("the reply was cut short");
             }
         }
     }

@@ -1,0 +1,33 @@
+package almanac.server.pointer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.server.pointer.Report.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CensusTest {
+    private static final List<String> THREE = List.of("p0", "p1", "p2");
+    private static final List<String> FOUR = List.of("p0", "p1", "p2", "p3");
+
+    @Test
+    void groupIsLostWhenItsMajorityNeedsANewcomerThatTheRestartedLeaderNeverTookIn() {
+        assertThat(censusWhereTheNewcomerKnows(THREE).groupIsLost()).isTrue();
+        assertThat(censusWhereTheNewcomerKnows(FOUR).groupIsLost()).isFalse();
+    }
+
+    private static Census censusWhereTheNewcomerKnows(List<String> voters) {
+        return new Census(
+                report("p1", Phase.RUNNING, FOUR),
+                List.of(
+                        report("p0", Phase.WAITING, FOUR),
+                        report("p2", Phase.RUNNING, FOUR),
+                        report("p3", Phase.RUNNING, voters)),
+                THREE);
+    }
+
+    private static Report report(String id, Phase phase, List<String> voters) {
+        return new Report(
+                id, FOUR, voters, phase, id.hashCode(), Position.firstOf(2, 7), 1, false, false, false, List.of());
+    }
+}
