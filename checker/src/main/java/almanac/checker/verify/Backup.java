@@ -12,10 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** Finds which version of each table a recovered cluster began with, and checks that a backup may hold it. */
 final class Backup {
+    /** A conflict names its base only in its message. */
+    private static final Pattern BASE = Pattern.compile("after the base ([0-9]+)");
+
     private final Recovered recovered;
     private final Report report;
     private final long jump;
@@ -111,7 +116,7 @@ final class Backup {
             } else if (holds(earlier, write, version)) {
                 report.check(Promise.BACKUP_HOLDS, earlier.agreesWith(write), () -> earlier + " then " + write);
                 kept.add(earlier);
-            } else if (keptItsBase(earlier, write)) {
+            } else if (keptItsBase(earlier, write, version)) {
                 report.saw("uploads whose base a backup held, refused");
                 kept.add(write);
             } else if (report.check(
@@ -135,11 +140,13 @@ final class Backup {
     }
 
     /** The retry of an upload that was under way during the backup keeps its base, which the recovery came after. */
-    private boolean keptItsBase(Write earlier, Write again) {
+    private boolean keptItsBase(Write earlier, Write again, long version) {
+        Matcher base = BASE.matcher(again.result().path("message").asString(""));
         return earlier.request() instanceof Request.Upload
                 && earlier.startMicros() < recovered.backupEndMicros()
                 && again.code().equals("conflict")
-                && again.version() == jump;
+                && base.find()
+                && Long.parseLong(base.group(1)) <= version;
     }
 
     /** No table may hold a write that was sent after one that another table lacks was answered. */

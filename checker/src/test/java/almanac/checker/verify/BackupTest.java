@@ -113,7 +113,7 @@ class BackupTest extends DoctoredRecord {
         call("after", Step.WRITE, EMPTY_FILE, 200, uploaded(4, 3, 0, 1));
         lose(start, end);
         recovered("table", JUMP, "x");
-        String conflict = "{'error':{'code':'conflict','version':1000}}";
+        String conflict = "{'error':{'code':'conflict','message':'after the base 2'}}";
         call("during", Step.WRITE, EMPTY_FILE, 409, conflict);
         assertThat(broken()).isEmpty();
         call("after", Step.WRITE, EMPTY_FILE, 409, conflict);
