@@ -72,3 +72,6 @@ pool add a thread. The wait is now a managed block (`callsFromEveryThreadOfTheCo
 
 **A killed node's port was still taken** when `kill` had returned, in the same run (`upExplainsAPortInUse`). The wait was for the
 folder's lock, which a dying process seems to free before its sockets. It now covers the ports too.
+
+**Growth from one pointer member could lose acknowledged swaps** if the first machine was later restored with its old cluster.json.
+The [second reading against the libraries](library-review.md#second-reading-live-member-changes-small-uploads-the-trash-and-planned-stops) found it.

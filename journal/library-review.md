@@ -46,3 +46,43 @@ FastCSV was shipped though only tests use it.
 - A file is sent to another serving node from an event loop that also answers lookups, and blocks it if the file's pages are cold.
 - The JDK doesn't close an upload's stream when an attempt is cancelled.
 - zstd's library is unpacked at its first use, so a `noexec` temporary folder would show only at the first large upload.
+
+## Second reading: live member changes, small uploads, the trash and planned stops
+
+The changes from 156b011 to bad62dc were read in the same way. Ratis and Vert.x were read as source. For the AWS SDK and Netty's
+handlers no source was at hand, so they were tried.
+
+### Bugs
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| **Growth from one pointer member could lose acknowledged swaps.** A live change keeps the era. The first machine, restored with its old disk and its old cluster.json, founded the next era alone. Once its file was corrected, it had the most advanced log, and a cold start took its map. Before changes were live, growth was a cold start, whose empty disks raised the era by 2³² | The swap made after the growth was gone | That one step is a cold start again. It took about 2 s on a loaded machine | `machineRestoredFromWhenItWasTheOnlyMemberTakesNoSwapWithIt` |
+| **A leader's restart could leave a change stuck.** A Ratis server that starts with no peers refuses every vote until an append says that it has caught up. If the joint configuration reached the others first, three of four members ran, so no cold start came, and only two could vote | By Ratis's source only | Such a newcomer doesn't count as one that may still vote | `CensusTest` has the rule. The moment itself was not reproduced |
+
+### Checked and found sound
+
+| What | Why it holds | Tried |
+|---|---|---|
+| Changes that are interrupted | Majorities one step apart meet, and a member that restarts still needs a barrier. An image is refused between two lists. Configuration entries replay as empty ones | 449 seeded changes between 3 and 5 members, under 88,000 swaps. Within 0.5 s of each, the leader, another member or all of them restarted, often with one disk wiped, or the leaver stopped. Half purged their logs every 8 KiB. None was lost, and no change took 8 s. There were no partitions, and stops were clean |
+| An earlier pointer folder | Only what travels has changed | A cluster written by 156b011 opened, and grew from one member to three |
+| The feed from followers | They apply only committed entries, answer only for the leader's group, and never with a revision below the reader's | Read |
+| Entries larger than the log's preallocation | Ratis then allocates the entry's own size | Read |
+| A small upload in one swap | The committer reads the key's outcome and the upload's own first, keeps the base of an attempt that was cut, and leaves every refusal to the long way. The table's default is a condition of the swap | Read |
+| Rebasing during the build | It is an ordinary round, begun earlier. A slice waits for all of its files, and a failed round is dropped whole | Read |
+| Files that are written over | A file enters the trash only when no mapping is left. One that a crash leaves under a new name with its old bytes fails the snapshot's checksum. Store nodes reuse none | Read |
+| A file cut short while it is sent | We expected Netty's `ChunkedNioFile` to spin at an early end. In 4.2.21 it throws | Over TLS, the connection closed and the event loop went on |
+| S3 replies that are refused unread | We expected each to use up a pooled connection | Nine in a row on a pool of one; `repliesThatAreCutUseUpNoConnections` has three |
+| Chunks lent past Vert.x | Each is released by the copy or by the failure, and none is taken from a pipelined request | Read |
+
+### Known and left
+
+- A cold start trusts cluster.json, since the disk doesn't record the voters. An edit by hand that replaces two of three members at
+  once can make two groups. The commands change one at a time, and the docs ask the same.
+- A machine restored with a cluster.json that lists only itself still leads a group of its own until the file is corrected. Writes
+  that reach it meanwhile are lost.
+- If the leader dies for good before it has told a newcomer that it is in, the others wait until it is back or unlisted.
+- Ratis treats a voter whose appender it has restarted as not caught up, and drops such appenders when a newcomer's staging
+  fails. That voter would then get no entries until the next election. Read, not seen.
+- While cluster.json is being handed out, a node that must find the leader again can't, if its own file doesn't list that member.
+- A small file's base is chosen after the file has been read, by the swap that commits it.
+- A planned stop doesn't wait for exports that are streaming. They end as cut.
