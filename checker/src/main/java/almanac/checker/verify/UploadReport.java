@@ -1,5 +1,6 @@
 package almanac.checker.verify;
 
+import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.verify.Model.Written;
@@ -61,8 +62,19 @@ final class UploadReport {
         Map<String, String> old =
                 Objects.requireNonNullElse(merge.model().file(merge.base()).row(key), Map.of());
         return now.entrySet().stream()
+                .filter(cell -> !mayPredate(key, cell))
                 .anyMatch(cell -> !cell.getValue().equals(old.getOrDefault(cell.getKey(), ""))
                         && !cell.getValue().equals(next.getOrDefault(cell.getKey(), "")));
+    }
+
+    /** A put that was carried over an upload may be older than the extra column, whose empty cell it then never wrote. */
+    private boolean mayPredate(String key, Map.Entry<String, String> cell) {
+        Model model = merge.model();
+        return cell.equals(Map.entry(DataFile.EXTRA_COLUMN, ""))
+                && model.writes(merge.base(), key).entrySet().stream()
+                        .filter(write -> write.getValue().whole()
+                                || write.getValue().patched().contains(cell.getKey()))
+                        .allMatch(write -> model.erasBetween(write.getKey() - 1, write.getKey()) > 0);
     }
 
     /** Filling a new column changes nothing that was there. Removing one does if an edit wrote it. */
