@@ -96,8 +96,14 @@ public final class PartUploads {
         if (parts < 1 || parts > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("An upload has 1 to " + Limits.UPLOAD_PARTS + " parts.");
         }
-        log.status(table, id);
+        Outcome.Ended end = log.status(table, id).end();
         writes.commit(table, new Operation.BindKey(Request.of(caller, new Finish(id, parts))));
+        Problem problem = end == null ? null : end.problem();
+        // Said again as it was, a full disk or a failure would tell the client to keep retrying.
+        if (problem != null && !problem.code().isRefusal()) {
+            throw ErrorCode.UPLOAD_CLOSED.because(
+                    "The upload has ended and wrote nothing, so start a new one. The cause was: " + problem.message());
+        }
         node.catalog().update(transaction -> {
             Versioned<Upload> record = log.record(table, id);
             Upload upload = record.value();

@@ -188,6 +188,25 @@ class FairnessTest {
         });
     }
 
+    @Test
+    void commitThatFoundNoRoomIsNotToBeRetriedForEver() {
+        Scene.small(scene -> {
+            Ask ask = scene.upload(TABLE, "", file(20, "1"));
+            long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+                    .upload();
+            Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, false));
+            Runnable commit = () -> scene.call(engine -> {
+                engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
+                return engine.builder().parts().awaitResult(TABLE, id);
+            });
+            limit(scene, Limit.STORAGE_BYTES, 10);
+            assertRefused(ErrorCode.STORAGE_FULL, commit);
+            limit(scene, Limit.STORAGE_BYTES, 1 << 20);
+            assertRefused(ErrorCode.UPLOAD_CLOSED, commit);
+        });
+    }
+
     private static void makeTables(Scene scene) {
         for (TableName table : List.of(TABLE, OTHER)) {
             scene.send(scene.upload(table, "", file(1, "1")));
