@@ -16,6 +16,8 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Uploads
 
 - [The replace under load: bulk work runs no wider than its bottleneck](main-job.md)
+- [The storm: one swap for a small upload, and heaps that are touched first](small-uploads.md)
+- [S3 under the load](s3.md)
 - [Shipping a table: finished files, compressed where they cross a network](shipping.md)
 - [Parsing CSV: a byte scanner, cut by reading quotes backward](csv-parser.md)
 - [Sorting uploads: indexed runs under one memory budget](upload-sort.md)

@@ -69,7 +69,7 @@ of it in the kernel. The heap grew with the parsed rows, so the loop took the fi
 
 We expected 2.5 GB/s from that, and **got no more than 1.1**. The loop is still full, about half in the kernel and half in Java: it
 receives each byte, then twice zeroes an array and copies into it. A bare `recv` costs 0.3 to 0.5 CPU seconds a GB on the loaded
-machine. The sorter alone takes 2.7 GB/s. Taking the two copies off the loop is the next step, and was not tried. Whether the
+machine. The sorter alone takes 2.7 GB/s. [Later](#later-the-copies-off-the-loop-and-an-earlier-rebase), the two copies left the loop. Whether the
 machine's congestion control (BBR) also limits loopback wasn't established.
 
 Figures at commit 9dc011f, on the otherwise idle machine. The replaces have 150M rows, 20,000 tables and windows of 2 s. Its CPUs
@@ -102,7 +102,8 @@ after the last byte, with no wrong answer. Its latencies missed the guards, most
 256 small uploads in flight kept the committer, the packs and the copies full, and edits queued among them (reasoned from a
 run on the loaded machine). A builder now has 16 writes on their way to the committers at once, and a write gives up its turn after
 20 ms, so that a slow table holds up no other. Then 10,000 uploads took 12.0 s within every guard, in one run with 20,000 tables.
-Edits were visible in 94 ms at p99 in the first 5 s, and in 32 ms after. The old code was not run beside it.
+Edits were visible in 94 ms at p99 in the first 5 s, and in 32 ms after. The old code was not run beside it. That throttle has since
+been [replaced](small-uploads.md).
 
 ## The last comparison
 
@@ -110,3 +111,29 @@ Commit 2b43ac7 held every guard in all four of its runs, in 15.9 to 18.0 s; the 
 30.8 s. [The docs](../docs/performance.md#the-main-job) have the three timed runs. A whole run takes 57 s longer than the
 baseline's, outside the timed part. The likely cause is the storm's limit of 16 writes at once: making 100,000 tables took 83 s in
 one soak, against 52 s in an earlier one.
+
+## Later: the copies off the loop, and an earlier rebase
+
+The loop now hands Netty's buffers to the workers, which make the one copy. Vert.x gets a one-byte ticket for each, so that it still does the
+ordering and the pausing.
+
+With 124,000 rows edited, on a loaded machine, the first round of the rebase took 2.1 s after the last file was saved, which the section on
+a long upload had called small. Files and slices both go in hash order, so the round now keeps pace with the files.
+
+Commits 156b011 and a2f8c83 ran in turn on the idle machine, whose memory had been touched first, with 20,000 tables. The second has other changes too.
+
+| | Before | After |
+|---|---|---|
+| Quiet load of 100M rows: sent, s | 4.2, 3.7, 3.5 | 2.8, 2.6, 2.6 |
+| Live, s; RocksDB took 5.7, 5.2, 5.5 | 6.9, 6.7, 6.4 | 5.9, 5.3, 5.5 |
+| Main job: sent, s | 7.1, 5.7, 5.7 | 6.2, 6.1, 6.0 |
+| Live, s | 18.4, 15.2, 15.4 | 15.5, 15.5, 23.7 |
+| 180,000 racing edits: last byte to live, s | | 10.3, 9.7, 17.8 |
+| Of which sorting and saving the files | | 9.6, 9.4, 17.3 |
+
+We expected the main job to gain as the quiet load did. **It gained nothing**, and its file arrives about 0.4 s later. The likely limit is now
+the eight threads that parse; that was not measured.
+
+The rebase and the staging now leave 0.3 to 0.5 s. The rest is 9.45 GB going to one disk, which cannot begin before the last byte. In the third round,
+which followed a run on S3, that took twice as long in both replaces for the same CPU time, and in the paced one edits waited 6 s. We suspect the
+virtual disk, as in the run of 28.7 s above, but did not measure it apart, and the old code's third run came before the slowdown.
