@@ -21,8 +21,12 @@ final class Spread {
     /** So many copies all fetch from the store, whose three replicas then send a pass each. */
     static final int FEW_COPIES = 3;
 
-    /** The files that one node receives at once, and sends at once. */
-    private static final int AT_ONCE = 3;
+    /** The files that one node receives at once. Each more lengthens the queue ahead of its lookups. */
+    private static final int RECEIVED_AT_ONCE = 2;
+    /** The same for a node that lags, which sends nothing and is waited for by all. */
+    private static final int LAGGING_AT_ONCE = 3;
+    /** More than are received, so that a file that few nodes have seldom waits for one of them. */
+    private static final int SENT_AT_ONCE = 3;
 
     /** A node that lacks so many more files than most is left to receive, so that it neither waits nor is waited for. */
     private static final int LAG_FILES = 6;
@@ -85,7 +89,8 @@ final class Spread {
         for (Holder holder : inTurn) {
             for (var pieces = holder.unasked.iterator(); pieces.hasNext(); ) {
                 Piece piece = pieces.next();
-                if (piece.passedOn && (holder.receiving.size() >= AT_ONCE || !isLive.test(holder.id))) {
+                int most = holder.lagging ? LAGGING_AT_ONCE : RECEIVED_AT_ONCE;
+                if (piece.passedOn && (holder.receiving.size() >= most || !isLive.test(holder.id))) {
                     break;
                 }
                 Fetch fetch = start(holder, piece, nowMillis);
@@ -142,7 +147,7 @@ final class Spread {
             piece.fromStore = new Fetch(holder.id, piece, null, nowMillis);
             return piece.fromStore;
         }
-        if (sending(source.get(), nowMillis) >= AT_ONCE) {
+        if (sending(source.get(), nowMillis) >= SENT_AT_ONCE) {
             return null;
         }
         source.get().sentFiles++;

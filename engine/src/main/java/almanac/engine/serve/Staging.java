@@ -70,6 +70,13 @@ public final class Staging {
         spread.giveUp();
     }
 
+    /** As {@link #await}, but only if the copies are passing files on, which needs this node for each. */
+    public void awaitPassingOn() {
+        if (node.placement(table).holders().size() > Spread.FEW_COPIES) {
+            await();
+        }
+    }
+
     private void dispatch() {
         for (Spread.Fetch fetch : spread.next(node.nowMillis())) {
             Stage stage = new Stage(table, guard, fetch.piece().file, fetch.route());

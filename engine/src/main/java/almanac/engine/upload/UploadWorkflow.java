@@ -119,6 +119,8 @@ final class UploadWorkflow {
         if (upload.resumable() && built.data().files().getFirst().address() instanceof Address.Stored) {
             checkpoint(built);
         }
+        // The caller now frees the rows, which can stall a virtual machine's network for many seconds.
+        staging.awaitPassingOn();
         return built;
     }
 

@@ -94,7 +94,7 @@ public final class RunningNode implements AutoCloseable {
                         folder.resolve("copies"),
                         store,
                         Neighbours.overHttp(id -> roster.current().node(id), network),
-                        Math.clamp(Math.ceilDiv(cores / 4, servingHere), 2, 6),
+                        Math.clamp(Math.ceilDiv(cores / 4, servingHere), cluster.spansHosts() ? 4 : 2, 6),
                         Trash.bytesPerSecond(cluster))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);

@@ -32,7 +32,7 @@ final class MajorityPut {
     private final List<Replica> sending = new ArrayList<>();
     private final List<Replica> heldBack = new ArrayList<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
-    private final long startNanos = System.nanoTime();
+    private volatile long startNanos;
     private @Nullable Replica source;
     private boolean decided;
     private int saved;
@@ -49,6 +49,7 @@ final class MajorityPut {
     }
 
     CompletableFuture<Void> start() {
+        startNanos = System.nanoTime();
         Replica first =
                 holders.stream().filter(holder -> !isBehind(holder)).findFirst().orElse(null);
         if (lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES || majority == 1 || first == null) {

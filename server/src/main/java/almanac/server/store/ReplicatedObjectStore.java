@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * threads, so what depends on them must not block either. A bad name or range is an {@link IllegalArgumentException}.
  */
 public final class ReplicatedObjectStore implements UnpackingStore {
+    /** Large puts in flight. Each more lengthens the queue that edits meet on the store nodes' links. */
+    private static final int PUTS_FOR_EACH_NODE = 2;
+
     private final Placement placement;
     private final Vertx promptLoops;
     private final Vertx bulkLoops;
@@ -27,6 +30,7 @@ public final class ReplicatedObjectStore implements UnpackingStore {
     private final RangeReads promptReads;
     private final RangeReads bulkReads;
     private final Broadcasts broadcasts;
+    private final Turns largePuts;
     private final ExecutorService sealers = Threads.pool("store-seal", 4);
     private final ExecutorService streams = Threads.pool("store-stream", 16);
 
@@ -43,6 +47,8 @@ public final class ReplicatedObjectStore implements UnpackingStore {
                 .toList();
         promptReads = new RangeReads(promptGets, Lane.PROMPT, placement);
         bulkReads = new RangeReads(bulkCalls, Lane.BULK, placement);
+        largePuts = new Turns(
+                cluster.spansHosts() ? PUTS_FOR_EACH_NODE * placement.nodes().size() : Integer.MAX_VALUE);
         broadcasts = new Broadcasts(bulkCalls, placement);
         Replica.watch(placement.nodes(), promptGets);
     }
@@ -55,7 +61,7 @@ public final class ReplicatedObjectStore implements UnpackingStore {
         boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
         return Threads.submit(
                         here ? Runnable::run : sealers, () -> new MajorityPut(line, lane, placement, name, content))
-                .thenCompose(MajorityPut::start);
+                .thenCompose(put -> here ? put.start() : largePuts.take(put::start));
     }
 
     @Override
