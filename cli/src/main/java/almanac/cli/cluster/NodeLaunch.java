@@ -23,6 +23,7 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
             "-Djdk.virtualThreadScheduler.parallelism=1",
             "-Djdk.virtualThreadScheduler.maxPoolSize=1",
             "-XX:+ExitOnOutOfMemoryError",
+            "-XX:-DumpReplayDataOnError",
             // The counters' mapped file can stall a safepoint for as long as a busy disk takes to write it back.
             "-XX:+PerfDisableSharedMem",
             // The C library keeps what the collector and the compilers have freed, which creeps up by hundreds of MB.

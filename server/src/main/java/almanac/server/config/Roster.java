@@ -1,8 +1,12 @@
 package almanac.server.config;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Role;
 import almanac.engine.cluster.Member;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -23,12 +27,14 @@ public final class Roster implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("roster").daemon().factory());
     private volatile ClusterConfig current;
+    private final Map<String, String> urls = new ConcurrentHashMap<>();
     private boolean unreadable;
 
     public Roster(ClusterConfig atStart, String self) {
         this.atStart = atStart;
         this.self = self;
         this.current = atStart;
+        noteUrls(atStart);
     }
 
     public static List<Member> members(ClusterConfig cluster) {
@@ -43,6 +49,15 @@ public final class Roster implements AutoCloseable {
 
     public ClusterConfig current() {
         return current;
+    }
+
+    /** For any node that the file has listed since the start. */
+    public String urlOf(String id) {
+        return requireNonNull(urls.get(id));
+    }
+
+    private void noteUrls(ClusterConfig cluster) {
+        cluster.nodes().forEach(node -> urls.put(node.id(), node.url().toString()));
     }
 
     /** Whether the file has changed in a way that this node takes in only when it starts. */
@@ -68,6 +83,7 @@ public final class Roster implements AutoCloseable {
             }
             if (!read.equals(current)
                     && read.nodes().stream().anyMatch(node -> node.id().equals(self))) {
+                noteUrls(read);
                 listener.accept(read);
                 current = read;
                 LOG.info("cluster.json has changed{}", needsRestart() ? "; restart this node to apply all of it" : "");

@@ -6,7 +6,6 @@ import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
 import almanac.engine.Tables;
 import almanac.engine.commit.Edit;
-import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
@@ -79,13 +78,7 @@ final class EditRoutes {
 
     /** A client that sends the table's next edit to the node named here saves it a hop. */
     private Reply reply(Tables.Edited edited) {
-        Reply reply = Reply.version(edited.version());
-        for (NodeConfig node : roster.current().nodes()) {
-            if (node.id().equals(edited.committer())) {
-                return reply.with("Almanac-Committer", node.url().toString());
-            }
-        }
-        return reply;
+        return Reply.version(edited.version(), Map.of("Almanac-Committer", roster.urlOf(edited.committer())));
     }
 
     private static Edit ofRow(Exchange exchange, Edit.Op op, Map<String, String> row) {

@@ -33,7 +33,12 @@ record Reply(int status, String contentType, Map<String, String> headers, byte[]
     }
 
     static Reply version(long version) {
-        return of(200, JSON_TYPE, ("{\"version\":" + version + "}").getBytes(UTF_8));
+        return version(version, Map.of());
+    }
+
+    static Reply version(long version, Map<String, String> headers) {
+        byte[] body = ("{\"version\":" + version + "}").getBytes(UTF_8);
+        return new Reply(200, JSON_TYPE, headers, body, body.length);
     }
 
     static <T> Reply page(String name, Page<T> page, Function<T, ?> item) {
