@@ -6,11 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Replaces a leader's dead connections, which Ratis would wait out. One thread uses it. */
+/** Replaces a leader's dead and missing connections, which Ratis would wait out. One thread uses it. */
 final class LeaderWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderWatch.class);
     private static final int ELECTIONS_OF_PATIENCE = 5;
     /** Ratis takes up to 6 s to close a peer's connections. */
     private static final long RECONNECT_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -19,11 +25,34 @@ final class LeaderWatch {
     private final RaftServer.Division division;
     private final long patienceMillis;
     private final Map<RaftPeerId, Long> reconnectAtNanos = new HashMap<>();
+    private long allFedAtNanos = System.nanoTime();
 
     LeaderWatch(RaftServer server, RaftServer.Division division, RaftSettings settings) {
         this.server = server;
         this.division = division;
         this.patienceMillis = ELECTIONS_OF_PATIENCE * settings.electionMillis();
+    }
+
+    /**
+     * When a change of voters fails or races, Ratis can drop its sender to a voter, and makes none for the rest of the
+     * term. A new term has them all.
+     */
+    void stepDownIfAVoterGetsNothing() throws IOException {
+        List<RaftPeerId> fed = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
+                .toList();
+        boolean allFed = division.getRaftConf().getCurrentPeers().stream()
+                .map(RaftPeer::getId)
+                .allMatch(voter -> voter.equals(server.getId()) || fed.contains(voter));
+        long now = System.nanoTime();
+        if (allFed || !division.getInfo().isLeader()) {
+            allFedAtNanos = now;
+        } else if (now - allFedAtNanos > TimeUnit.MILLISECONDS.toNanos(patienceMillis)) {
+            allFedAtNanos = now;
+            LOG.warn("pointer member {} steps down: it has stopped sending to a voter", server.getId());
+            server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    ClientId.randomId(), server.getId(), division.getMemberId().getGroupId(), 0, null, patienceMillis));
+        }
     }
 
     /**

@@ -291,6 +291,7 @@ final class Member implements AutoCloseable {
             }
         }
         run.watch().reconnectToSilent(census.runningUnready());
+        run.watch().stepDownIfAVoterGetsNothing();
         checkCaughtUp(run);
         if (census.selfIsUnlisted()) {
             handOver();

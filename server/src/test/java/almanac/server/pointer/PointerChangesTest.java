@@ -7,7 +7,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -93,6 +97,29 @@ class PointerChangesTest {
             group.stopAll();
             group.startAll();
             assertThat(group.read()).isEqualTo(Map.of("key", "kept", "later", "kept"));
+        }
+    }
+
+    @Test
+    void voterWhoseSenderRatisDroppedGetsEntriesAgain() throws IOException {
+        AtomicBoolean dropped = new AtomicBoolean();
+        CodeInjectionForTesting.put(GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST, (_, _, arguments) -> {
+            if (arguments[0] instanceof AppendEntriesRequestProto append
+                    && append.getServerRequest().getReplyId().toStringUtf8().equals("p3")
+                    && dropped.compareAndSet(false, true)) {
+                throw new IllegalStateException("the newcomer's sender fails");
+            }
+            return false;
+        });
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.list(0, 1, 2, 3);
+            group.start(3);
+
+            awaitVoters(group, 0, 1, 2, 3);
+
+            assertThat(dropped).isTrue();
+        } finally {
+            CodeInjectionForTesting.remove(GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST);
         }
     }
 
