@@ -41,3 +41,19 @@ A counter for each tenant would join every swap, and make a tenant's tables conf
 table's size, but only on one builder and up to 30 s late. So an upload reads its tenant's current snapshots, which is exact for
 the usual few tables; for a tenant with many the result is reused for a time in proportion to its cost. The price is a soft quota:
 uploads that run at once don't see each other. These options were only reasoned.
+
+## Shares of room don't share time
+
+On separate machines, one tenant with 1,024 edits in flight put the others' p99 at 580 ms, well inside its share of every queue. Only a
+rate limit helped, and its default was off in effect.
+
+| Option | |
+|---|---|
+| A lower default rate | One hot table must get 10,000 a second, which is most of a small committer |
+| Tenants take turns at the committer's thread | The flood's cost is also in the event loops, the tunnel and the log, which come before and after |
+| A fixed window for each tenant | It caps a lone tenant at the window over the latency, which with S3 is a few hundred a second |
+| **A window that narrows while quiet tenants' edits are slow** (`FloodGate`) | Chosen. It measures the harm itself, wherever that arises before the answer |
+
+The first three were only reasoned. With the window, the same flood got 18,000 edits a second and left the others at 60 to 76 ms.
+"Slow" is a capped mean, so that one cold table narrows nothing, and is relative to the fastest recent edit, so that a distant store doesn't either.
+It doesn't see harm that arises on serving nodes alone.

@@ -68,16 +68,77 @@ half of all copies. The planner's test had no such mix of sizes. Small and large
 traffic would be better, but nodes report only their busy tables. Reading it also showed that removals which wait for a dead node
 could use up every round, so additions now go first.
 
-## Left
+## 8. The pointer leader, by messages and not by bytes
 
-- At ten times the traffic, edits take 1 to 4 s to be visible at p99. The leader's feed is the suspect; followers could serve it.
-- A replace takes two passes in a row, since no data file is whole before the last row has come. No tuning reaches 1.3.
-- Copies pass files on uncompressed, though the store holds them at about half the size. That is the next gain.
-- A tenant's flood delays others unless it has a rate limit. Committers would need to take tenants in turn.
-- The feed's pause for each reader adds about 6 ms to an edit's visibility at 60 serving nodes.
-- The Java client fetches the whole placement once a minute. With 100,000 tables on 20 nodes, a generator that used it
-  stalled for up to 0.9 s in two of three runs; that the fetch was the cause is a guess.
-- A copy that is added or made again fetches from the store, not from its neighbours.
+At ten times the traffic edits took 1 to 4 s to be visible, and the guess was the feed's 92 MB/s. Timers around each stage, at 16,000
+edits/s on 4 committers and 8 serving nodes, showed something else. Each committer sent a pack whenever its last was saved, 430 a second with
+9 edits in each, so the log's entries grew with the committers. The leader also answered each serving node 300 times a second, and three
+edits in four crossed an extra link.
+
+| | Before | After db4de5e |
+|---|---|---|
+| Log entries a second | 1,800 | 1,220 |
+| Feed answers a second, for each serving node | 290 | 160 |
+| Forwarded edits a second, for each committer | 3,000 | 30 |
+| The leader's machine, busy | 75% | 44% |
+| A committer's machine, busy | 52 to 73% | 36 to 40% |
+| A swap's p99, ms | 15 to 24 | 14 to 15 |
+| Peak of 8 committers, edits/s | 43,400 | 69,100 |
+
+Four changes went in together, so their shares aren't known: packs a millisecond apart for each other committer, feed rounds that
+lengthen with the swaps in them, the feed from followers, and a reply that names its committer.
+
+| Not built | Why |
+|---|---|
+| The leader joins committers' entries into one | A resent entry would no longer be recognised, and the requests remain |
+| Batching forwarded edits | Each pair of 10 committers carries 400 a second: nothing to batch without a delay |
+| Clients work out the committer by the same hash | They would need to know who is alive, draining or warming up |
+| Committers push to the copies | 2,000 messages a second for each serving node, where pulling takes 800 |
+
+## 9. The heap's first touch
+
+Lookups stalled for 200 to 400 ms, about 90 s into each run. Wrong guesses: the machine freezing (a sleeping thread lost under 25 ms), lost
+packets (no TCP timeouts), and reclaimed pages (11 major faults). A local PING stalled while an echo to the next machine didn't, and
+the collector's log had the heap growing at those very moments, during a relocation. On these machines 32 MB of new memory takes 135 ms, which is
+the size of ZGC's pages for arrays over 256 KiB. By 90 s a hot table's runs had reached that size.
+
+Such files are now mapped, and [heaps are touched at the start](small-uploads.md). The generators had the same stall, which put 200 to 500 ms into
+ten of eighteen reports in one run. Ratis's log is extended by 256 KiB and not 4 MiB at a time for the same reason. That was
+a guess at the 32 ms p99 of its rounds, and was not timed alone.
+
+## 10. Serving nodes read the placement of every table that changed
+
+At 40,000 swaps a second, keeping the mirror took 60% of a serving node's engine thread, and half of that was finding out that it didn't hold the table. It now asks
+only its own map of copies.
+
+| Ten times the traffic; the median generator's worst window, ms | Lookup | Acknowledged | Visible |
+|---|---|---|---|
+| Before 8; two runs | 35; 23 | 291; 274 | 1,110; 4,230 |
+| After 8, with 12 generators, whose own links were full | 30 | 87 | 330 |
+| After 9 and 10: the eight generators that didn't stall | 20 | 83 | 140 |
+| The same code but for 11, with one committer's link ten times slower at p99 | 23 | 265 | 265 |
+
+What is left is mostly the links. Under this load a bare TCP echo between two of the machines has a p99 of 5 to 24 ms, and an edit crosses
+six of them before it is seen. Larger serving machines were not tried.
+
+## 11. A follower's news is late
+
+With 5 serving nodes on the followers' feed, 60 nodes were only 14% slower. That met the target because 5 had become slower: visible came 9.3 ms after acknowledged, where it
+had been 4.6. Ratis wakes its senders at a commit, but sends nothing without a new entry, so a follower learns of it with the next entry or heartbeat.
+
+| Median, ms, at 4,000 edits/s | Acknowledged | Visible |
+|---|---|---|
+| 5 nodes, from the leader | 13.5 | 18.1 |
+| 5 nodes, from followers | 13.4 | 22.7 |
+| 60 nodes, from the leader | 16.8 (p99 40) | 25.9 (p99 50) |
+| 60 nodes, from followers; two runs | 13.6, 15.6 (p99 28, 33) | 26.0, 29.1 (p99 44, 50) |
+
+So followers serve the feed only past a rate. At 60 nodes neither source is clearly faster for visibility, and followers keep the
+acknowledgements level. Answering only the nodes that hold a changed table would shorten a round from 7.5 to about 4.5 ms (reasoned), but
+the pointer service would have to know the placement.
+
+The replace on 20 copies continues in [spreading a table](spread.md), a tenant's flood in [fairness](fairness.md), and restarts in
+[planned changes](planned-changes.md).
 
 ## S3
 
