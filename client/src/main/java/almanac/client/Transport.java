@@ -75,10 +75,12 @@ final class Transport {
         return http.sendAsync(call.to(node.url(), token), Response.reader(call.isStreamed()));
     }
 
-    /** An edit goes first to its table's committer, if that is known. */
+    /** An edit goes first to its table's committer, if that is known. After its restart, most of what is known is old. */
     HttpNode choose(Call call, List<HttpNode> tried) {
         HttpNode committer = call.edited() == null ? null : committers.get(call.edited());
-        return committer != null && tried.isEmpty() && !committer.isSuspect() ? committer : choose(tried);
+        return committer != null && tried.isEmpty() && !committer.isSuspect() && !committer.sitsOut()
+                ? committer
+                : choose(tried);
     }
 
     /** The next node: one not yet tried if there is any, and among those one that is not suspect. */

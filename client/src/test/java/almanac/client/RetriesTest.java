@@ -82,7 +82,9 @@ class RetriesTest {
                 new Answer(503, "{\"error\":{\"code\":\"unavailable\",\"message\":\"\",\"stopping\":true}}", Map.of());
         AtomicInteger calls = new AtomicInteger();
         FakeHttpNode restarted = new FakeHttpNode(request -> calls.incrementAndGet() == 1 ? stopping : SAVED);
-        nodes.addAll(List.of(restarted, new FakeHttpNode(request -> SAVED)));
+        // Replies keep naming it, as the old ones for most tables do.
+        Answer naming = SAVED.with("Almanac-Committer", restarted.url().toString());
+        nodes.addAll(List.of(restarted, new FakeHttpNode(request -> naming)));
         Table table = Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", PATIENT)
                 .table("acme/prices");
 

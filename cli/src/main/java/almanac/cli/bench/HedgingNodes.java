@@ -45,7 +45,8 @@ final class HedgingNodes {
     /** The reply is open only if the request has kept failing for a minute. */
     void send(Request request, @Nullable String firstUrl, Consumer<Reply> listener) {
         HttpNode first = HttpNode.withUrl(nodes, firstUrl);
-        new Exchange(request, listener).attempt(first == null || suspects.contains(first) ? choose() : first);
+        new Exchange(request, listener)
+                .attempt(first == null || suspects.contains(first) || sitsOut(first) ? choose() : first);
     }
 
     /** The next node that is not suspect, or just the next. */
