@@ -143,7 +143,7 @@ final class Exchange {
             }
             boolean unsent = cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
             mayHaveLanded |= !unsent;
-            attempt.node().suspect();
+            attempt.node().noteAway();
             retryAfter(
                     Problem.noReply(
                             unsent
@@ -160,7 +160,7 @@ final class Exchange {
             throw refusal(response.problem());
         }
         if (response.json().at("/error/stopping").asBoolean(false)) {
-            attempt.node().suspect();
+            attempt.node().noteAway();
         }
         mayHaveLanded = true;
         retryAfter(response.problem(), response.retryAfterNanos());

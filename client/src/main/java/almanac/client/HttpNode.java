@@ -24,6 +24,7 @@ final class HttpNode {
     private volatile long heardAtNanos = System.nanoTime();
     private volatile long backAtNanos = System.nanoTime() - EASING_NANOS;
     private volatile boolean suspect;
+    private volatile boolean away;
 
     HttpNode(HttpClient http, URI url) {
         this.http = http;
@@ -36,6 +37,12 @@ final class HttpNode {
 
     /** Keeps calls away until a probe finds the node ready. */
     void suspect() {
+        suspect = true;
+    }
+
+    /** The same for a node that is stopping or gone, and so may come back as a new process. */
+    void noteAway() {
+        away = true;
         suspect = true;
     }
 
@@ -69,8 +76,9 @@ final class HttpNode {
                     .build();
             http.sendAsync(request, BodyHandlers.discarding()).thenAccept(response -> {
                 heardAtNanos = System.nanoTime();
-                if (suspect) {
+                if (away) {
                     backAtNanos = heardAtNanos;
+                    away = response.statusCode() != 200;
                 }
                 suspect = response.statusCode() != 200;
             });

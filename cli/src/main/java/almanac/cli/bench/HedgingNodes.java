@@ -31,6 +31,7 @@ final class HedgingNodes {
     private final List<HttpNode> nodes;
     private final Findings findings;
     private final Set<HttpNode> suspects = new HashSet<>();
+    private final Set<HttpNode> away = new HashSet<>();
     private final Map<HttpNode, Long> backAtNanos = new HashMap<>();
     private int turn;
 
@@ -81,7 +82,9 @@ final class HedgingNodes {
         Runnable probe = () -> node.send(Request.get("/health").within(1), reply -> {
             if (reply.isSuccess()) {
                 suspects.remove(node);
-                backAtNanos.put(node, System.nanoTime());
+                if (away.remove(node)) {
+                    backAtNanos.put(node, System.nanoTime());
+                }
             } else {
                 probeLater(node);
             }
@@ -137,6 +140,7 @@ final class HedgingNodes {
         private void failed(HttpNode node, Reply reply) {
             findings.error("edit " + reply.errorCode());
             if (reply.status() == 0 || reply.text().contains("\"stopping\":true")) {
+                away.add(node);
                 suspect(node);
             }
             loop.schedule(() -> attemptBeside(node), pauseMillis, TimeUnit.MILLISECONDS);
