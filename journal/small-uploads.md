@@ -48,6 +48,14 @@ for the new pages, and a storm is when heaps grow. That was not traced, but with
 Nodes now start so in a cluster of several hosts. It is most of the gain in the tails; the single swap is the gain in speed. A
 committer's heap reached 1.9 GB in the last run, so a larger storm may pass the 2 GB. That may be the stall of 500 ms in two runs with the wider window.
 
+## The window's price
+
+One builder and one committer have eight tables of 1,000 rows in flight, so where a commit is slow, a storm is slow: about 160 a second
+at 50 ms, as with a distant S3 (reasoned). On eight cores of a machine under a load of 65 to 76, one run each, making 15,000 such tables took 56 s
+against the old code's 41, and replacing them 25 s against 30. The nodes' CPU time for the replacing was 146 s against 173. We had hoped for half, but
+what a pack costs is now shared by fewer uploads (reasoned). On the idle machine, the benchmark's 20,000 mostly tiny tables and its large one took 27 to 29 s
+against 42 to 46. A window that follows the edits' latency would serve both cases, and was not tried.
+
 ## Beside a large upload
 
 On the same machines, two clients sent 4,000 small uploads one after the other, while a table of 60M rows took 41 s. The median was
