@@ -135,7 +135,9 @@ final class LeaderRoute {
     }
 
     private void consider(NodeConfig member, Report report) {
-        if (!report.leads()) {
+        // A machine that was restored from when it was the only member leads a group of its own, whose swaps would be
+        // lost.
+        if (!report.leads() || (report.listed().size() == 1 && members.get().size() > 1)) {
             return;
         }
         if (leader == null || report.outranks(leader)) {

@@ -3,6 +3,8 @@ package almanac.server.pointer;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.port.PointerStore.SwapResult;
+import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,11 +88,23 @@ class PointerChangesTest {
             // Its cluster.json is as old as its disk, so it founds a group of its own. Twice, as it restarts.
             group.stop(0);
             group.rollBack(0);
+            ClusterConfig grown = group.cluster;
             group.list(0);
             for (int start = 0; start < 2; start++) {
                 group.start(0);
                 group.awaitRole(0, "leader");
                 group.stop(0);
+            }
+
+            // With no other leader about, the other machines still send it nothing.
+            group.stop(1, 2);
+            group.start(0);
+            group.awaitReady();
+            try (RemotePointerStore other = new RemotePointerStore(grown, group.network)) {
+                assertThat(other.swap(List.of(PointerGroup.swap("astray", 0, "lost")))
+                                .join())
+                        .singleElement()
+                        .isInstanceOf(SwapResult.Unknown.class);
             }
 
             group.list(0, 1, 2);
