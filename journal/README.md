@@ -31,6 +31,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Starting a serving node with 100,000 tables](first-loads.md)
 - [Where copies go](placement.md)
 - [Scaling out: the bottlenecks in the order met](scale.md)
+- [Spreading a table to 20 copies](spread.md)
 - [The HTTP and RESP layer](http-and-resp.md)
 - [The client: getting round a node that is dead, frozen or behind](client.md)
 
