@@ -14,11 +14,13 @@ import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
+import almanac.format.FileSet;
 import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
+import almanac.format.Schema;
 import almanac.format.Slice;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -124,6 +126,22 @@ final class Draft {
         return outcome;
     }
 
+    /** As {@link #once}, for a request that is not in a batch, and whose outcome has not been read. */
+    Outcome onceAlone(Request request, Supplier<Outcome> decide) {
+        readOutcomes(List.of(keyOf(request)));
+        return once(request, decide);
+    }
+
+    /** Makes the swap depend on records. False if one has changed already. */
+    boolean guard(List<PointerStore.Condition> guards) {
+        guards.forEach(guard -> node.catalog().awaitRevision(guard.generation()));
+        if (!guards.stream().allMatch(node.catalog()::holds)) {
+            return false;
+        }
+        guards.forEach(transaction::require);
+        return true;
+    }
+
     /** Makes the next version from edits. */
     void edit(List<String> tokens, Run change) {
         Commit commit = new Commit(Commit.Kind.EDIT, revision, node.scheduler().wallMillis(), tokens, 0, 0, change);
@@ -147,6 +165,11 @@ final class Draft {
         // The mirror of a node that has just started may not show the record yet.
         transaction.require(recovered.unchanged());
         return recovered.value() == null ? 1 : recovered.get().version() + 1;
+    }
+
+    Base nextBase(@Nullable Schema schema, FileSet data) {
+        return table.base()
+                .replace(nextVersion(), revision, schema, data, node.settings().pastUploads());
     }
 
     void set(Table next) {

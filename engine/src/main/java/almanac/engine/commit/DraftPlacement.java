@@ -1,0 +1,33 @@
+package almanac.engine.commit;
+
+import almanac.engine.Node;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Versioned;
+import java.util.List;
+
+/** A table's settings and holders, as a part of a draft's swap. */
+record DraftPlacement(Node node, Draft draft) {
+    /** Gives the table holders if it has none, so that an upload can be staged on them. */
+    void giveHolders() {
+        Versioned<Placement> placement = record();
+        if (placement.value() == null) {
+            draft.transaction()
+                    .replace(
+                            placement,
+                            new Placement(node.settings().defaultCopies(), false, List.of())
+                                    .on(node.members(), node.catalog(), draft.name()));
+        } else {
+            draft.transaction().require(placement.unchanged());
+        }
+    }
+
+    /** Makes the swap depend on them, since the mirror may be behind. */
+    Placement settings() {
+        draft.transaction().require(record().unchanged());
+        return node.placement(draft.name());
+    }
+
+    Versioned<Placement> record() {
+        return node.catalog().read(Placement.FAMILY, draft.name().toString());
+    }
+}

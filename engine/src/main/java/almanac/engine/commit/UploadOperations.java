@@ -1,0 +1,169 @@
+package almanac.engine.commit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Ids;
+import almanac.engine.Node;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.history.History;
+import almanac.engine.port.PointerStore;
+import almanac.engine.upload.Rebased;
+import almanac.engine.upload.Rebaser;
+import almanac.engine.upload.Replacement;
+import almanac.engine.upload.SmallFile;
+import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadResult;
+import almanac.format.Commit;
+import almanac.format.Key;
+import almanac.format.Run;
+import almanac.format.Table;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Enters in a draft the opening or the end of an upload: the committer's side of {@code UploadWorkflow}. */
+final class UploadOperations {
+    private final Node node;
+    private final History history;
+    private final Draft draft;
+    private final Table table;
+    private final DraftPlacement placement;
+
+    UploadOperations(Node node, History history, Draft draft, DraftPlacement placement) {
+        this.node = node;
+        this.history = history;
+        this.draft = draft;
+        this.table = draft.table();
+        this.placement = placement;
+    }
+
+    Outcome open(Upload asked, @Nullable SmallFile file) {
+        Request request = asked.request();
+        if (asked.resumable()) {
+            return draft.onceAlone(request, () -> {
+                Upload upload = asked.from(table.version(), placement.settings());
+                upload.checkOpening(table, history);
+                return record(upload);
+            });
+        }
+        Key key = draft.keyOf(request);
+        Key ownKey = Remembered.keyOfUpload(draft.hash(), asked.id());
+        draft.readOutcomes(List.of(key, ownKey));
+        Remembered earlier = draft.outcome(key);
+        if (earlier != null && earlier.isFinal()) {
+            return earlier.replayFor(request);
+        }
+        Remembered own = draft.outcome(ownKey);
+        if (own != null) {
+            return own.outcome();
+        }
+        long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
+                ? cutShort.base()
+                : table.version();
+        Upload upload = asked.from(base, placement.settings());
+        Outcome.Ended ended = file == null ? null : commitAtOnce(upload, file);
+        if (ended != null) {
+            return remember(upload, ended);
+        }
+        Outcome.Opened opened = record(upload);
+        draft.remember(ownKey, new Remembered(0, opened));
+        if (asked.bindsKey() && earlier == null) {
+            draft.remember(key, new Remembered(request.fingerprint(), new Outcome.Opened(asked.id(), base, false)));
+        }
+        return opened;
+    }
+
+    Outcome commit(Operation.CommitUpload commit) {
+        return end(commit.upload(), commit.guards(), () -> rebaseAndReplace(commit));
+    }
+
+    Outcome close(Operation.CloseUpload close) {
+        return end(close.upload(), List.of(close.guard()), close::end);
+    }
+
+    /** Null if the builder has more to do: to build the file again, to rebase many edits, or to refuse the upload. */
+    private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
+        Rebased rebased;
+        try {
+            upload.checkOpening(table, history);
+            if (!file.suits(upload, table)
+                    || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
+                return null;
+            }
+            rebased = new Rebaser(node, upload, file.built(), null).advance(table, Rebased.NOTHING);
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return null;
+        }
+        return replaceBase(upload, file.built(), rebased, file.digest());
+    }
+
+    private Outcome.Opened record(Upload upload) {
+        draft.transaction().replace(new Versioned<>(Upload.FAMILY, Ids.text(upload.id()), 0, null), upload);
+        placement.giveHolders();
+        return new Outcome.Opened(upload.id(), upload.base(), upload.resumable());
+    }
+
+    /** One swap checks the upload's record, deletes it, saves the upload's end and moves the pointer. */
+    private Outcome end(Upload upload, List<PointerStore.Condition> guards, Supplier<Outcome.Ended> decide) {
+        Key ownKey = Remembered.keyOfUpload(draft.hash(), upload.id());
+        Key key = draft.keyOf(upload.request());
+        draft.readOutcomes(List.of(ownKey, key));
+        Remembered own = draft.outcome(ownKey);
+        Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
+        Outcome replay = bound != null && bound.isFinal() ? bound.replayFor(upload.request()) : null;
+        if (own != null && own.outcome() instanceof Outcome.Ended ended) {
+            return replay != null ? replay : ended;
+        }
+        if (!draft.guard(guards)) {
+            return new Outcome.Fenced();
+        }
+        draft.transaction().delete(guards.getFirst());
+        if (replay != null) {
+            // A twin of this upload under the same key got there first.
+            draft.remember(ownKey, new Remembered(0, upload.aborted()));
+            return replay;
+        }
+        return remember(upload, decide.get());
+    }
+
+    private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
+        draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(0, ended));
+        if (upload.bindsKey() && Upload.bindsKey(ended)) {
+            draft.remember(
+                    draft.keyOf(upload.request()),
+                    new Remembered(upload.request().fingerprint(), ended));
+        }
+        return ended;
+    }
+
+    private Outcome.Ended rebaseAndReplace(Operation.CommitUpload commit) {
+        Upload upload = commit.upload();
+        Replacement replacement = commit.replacement();
+        Rebased rebased;
+        try {
+            rebased = new Rebaser(node, upload, replacement, null).advance(table, commit.rebased());
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
+        }
+        return replaceBase(upload, replacement, rebased, commit.digest());
+    }
+
+    private Outcome.Ended replaceBase(
+            Upload upload, Replacement replacement, Rebased rebased, @Nullable String digest) {
+        draft.replace(
+                upload.isRestore() ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
+                upload.request().token(),
+                upload.id(),
+                replacement.data().rows(),
+                draft.nextBase(replacement.schema(), replacement.data()),
+                rebased.editsOver(replacement));
+        placement.giveHolders();
+        UploadResult result = UploadResult.of(upload, draft.table().version(), table, replacement, rebased, null);
+        return rebased.end(upload, Upload.State.COMMITTED, result, replacement, digest);
+    }
+}
