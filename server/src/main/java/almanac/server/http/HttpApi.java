@@ -70,7 +70,8 @@ public final class HttpApi {
                         new HistoryRoutes(engine).routes(),
                         new AccessRoutes(engine).routes(),
                         new QuotaRoutes(engine).routes(),
-                        new NodeRoutes(roster, engine, operations).routes(),
+                        new NodeRoutes(engine, operations).routes(),
+                        new PlacementRoutes(roster, engine).routes(),
                         new StaticFiles().routes())
                 .flatMap(List::stream)
                 .toList();
