@@ -118,7 +118,7 @@ public final class Engine {
         return callsInHand.get() == 0;
     }
 
-    /** Whether it is still taking its work back after a start. */
+    /** Whether it is still taking its work back after a start. Tasks only. */
     public boolean isWarmingUp() {
         return fitness.isWarmingUp();
     }

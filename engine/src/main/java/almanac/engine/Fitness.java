@@ -10,6 +10,8 @@ final class Fitness implements Members.Self {
     private static final long WARM_UP_MILLIS = 10_000;
     /** A committer that is stopping gives its tables up over this long, since the others have none of them cached. */
     private static final long HAND_OVER_MILLIS = 2000;
+
+    private static final long HAND_OVER_STEP_MILLIS = 50;
     /** Longer than most elections, and short enough for another committer to step in within two seconds. */
     private static final long CUT_OFF_MILLIS = 1000;
 
@@ -17,7 +19,7 @@ final class Fitness implements Members.Self {
     private final boolean commits;
     private final BooleanSupplier hasLoaded;
     private @Nullable Long fitSinceMillis;
-    private int most = Members.ALL;
+    private int mostPercentage = Members.ALL;
 
     Fitness(Node node, boolean commits, BooleanSupplier hasLoaded) {
         this.node = node;
@@ -38,14 +40,14 @@ final class Fitness implements Members.Self {
         }
         if (node.catalog().silentMillis() > CUT_OFF_MILLIS
                 || (commits && !node.store().seemsWritable())) {
-            return Math.min(most, Members.CUT_OFF);
+            return Math.min(mostPercentage, Members.CUT_OFF);
         }
         if (fitSinceMillis == null || !hasLoaded.getAsBoolean()) {
             fitSinceMillis = node.nowMillis();
         }
         // The share grows with the square of the time, since the first seconds are by far the slowest.
         long fitMillis = Math.min(node.nowMillis() - fitSinceMillis, WARM_UP_MILLIS);
-        return Math.min(most, share(fitMillis * fitMillis / WARM_UP_MILLIS, WARM_UP_MILLIS));
+        return Math.min(mostPercentage, share(fitMillis * fitMillis / WARM_UP_MILLIS, WARM_UP_MILLIS));
     }
 
     boolean isWarmingUp() {
@@ -56,10 +58,10 @@ final class Fitness implements Members.Self {
     void leave() {
         long endMillis = node.nowMillis() + HAND_OVER_MILLIS;
         while (commits && node.nowMillis() < endMillis && node.members().isAnotherCommitterFitForAll(node.id())) {
-            most = share(endMillis - node.nowMillis(), HAND_OVER_MILLIS);
-            node.scheduler().sleep(50);
+            mostPercentage = share(endMillis - node.nowMillis(), HAND_OVER_MILLIS);
+            node.scheduler().sleep(HAND_OVER_STEP_MILLIS);
         }
-        most = Members.LEAVING;
+        mostPercentage = Members.LEAVING;
         node.members().announceLeaving(node.id());
     }
 

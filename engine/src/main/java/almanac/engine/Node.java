@@ -70,6 +70,14 @@ public record Node(
         return scheduler.monotonicMillis();
     }
 
+    /** Returns at once if {@link #nowMillis} has reached that. */
+    public void sleepUntil(long millis) {
+        long now = nowMillis();
+        if (now < millis) {
+            scheduler.sleep(millis - now);
+        }
+    }
+
     public <T> T await(CompletableFuture<T> future) {
         return scheduler.await(future);
     }

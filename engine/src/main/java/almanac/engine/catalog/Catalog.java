@@ -214,6 +214,7 @@ public final class Catalog {
             if (value == null) {
                 remove(change.key());
             } else if (changes.complete() && holds(new PointerStore.Condition(change.key(), change.generation()))) {
+                // Only a whole map repeats records that the mirror already has.
                 continue;
             } else if (records.put(change.key(), new Stored(change.generation(), value)) == null) {
                 keys.add(change.key());

@@ -55,7 +55,10 @@ public final class Calls {
     public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
         String name = call.getClass().getName();
         if (node.equals(self)) {
-            return handle(name, call).thenApply(call.replyType()::cast);
+            Handler<?, ?> handler = handlers.get(name);
+            CompletableFuture<?> reply =
+                    handler == null ? CompletableFuture.failedFuture(unanswered(name)) : handler.handle(call);
+            return reply.thenApply(call.replyType()::cast);
         }
         byte[] message = Cbor.encode(call, new Encoder().text(name)).toBytes();
         return peers.send(node, message, timeoutMillis).thenApply(reply -> {
@@ -69,7 +72,11 @@ public final class Calls {
     /** Answers a message from another node. Any thread may call this. */
     public CompletableFuture<byte[]> receive(byte[] message) {
         Decoder in = new Decoder(message);
-        Handler<?, ?> handler = handler(in.text());
+        String name = in.text();
+        Handler<?, ?> handler = handlers.get(name);
+        if (handler == null) {
+            throw unanswered(name);
+        }
         Object call = Cbor.decode(message, in.position(), handler.type());
         return scheduler
                 .spawn(() -> handler.handle(call)
@@ -77,14 +84,6 @@ public final class Calls {
                                 ? reply(true, value)
                                 : reply(false, problemOf(handler, AlmanacException.unwrap(failure)))))
                 .thenCompose(reply -> reply);
-    }
-
-    private CompletableFuture<?> handle(String name, Object call) {
-        try {
-            return handler(name).handle(call);
-        } catch (AlmanacException e) {
-            return CompletableFuture.failedFuture(e);
-        }
     }
 
     private Problem problemOf(Handler<?, ?> handler, Throwable failure) {
@@ -100,12 +99,8 @@ public final class Calls {
         };
     }
 
-    private Handler<?, ?> handler(String name) {
-        Handler<?, ?> handler = handlers.get(name);
-        if (handler == null) {
-            throw ErrorCode.UNAVAILABLE.because("Node " + self + " doesn't answer " + name + ".");
-        }
-        return handler;
+    private AlmanacException unanswered(String name) {
+        return ErrorCode.UNAVAILABLE.because("Node " + self + " doesn't answer " + name + ".");
     }
 
     private static byte[] reply(boolean succeeded, Object value) {

@@ -47,8 +47,8 @@ public final class Committer {
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
-        String tenant = write.table().tenant();
         Waiting waiting = Waiting.of(write, node.nowMillis());
+        String tenant = waiting.tenant();
         if (!waitingBytes.hasRoomFor(tenant) && !waiting.mayOvertake()) {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
                     "Too many of this tenant's writes are waiting. Slow down and try again.");

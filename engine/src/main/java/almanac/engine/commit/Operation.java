@@ -17,8 +17,8 @@ public sealed interface Operation {
     /** The bytes of uploaded rows that it brings for the pack. */
     default long fileBytes() {
         return switch (this) {
-            case OpenUpload(Upload _, SmallFile file)
-            when file != null -> file.built().inlineBytes();
+            case OpenUpload(Upload _, SmallFile file) ->
+                file == null ? 0 : file.built().inlineBytes();
             case CommitUpload commit -> commit.replacement().inlineBytes();
             default -> 0;
         };

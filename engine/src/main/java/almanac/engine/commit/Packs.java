@@ -131,9 +131,7 @@ final class Packs {
 
     private boolean flush(Pack pack) {
         saved.awaitUntil(node.scheduler(), () -> lastUnsaved == null, FOLLOW_MILLIS);
-        if (node.nowMillis() < nextLeavesMillis) {
-            node.scheduler().sleep(nextLeavesMillis - node.nowMillis());
-        }
+        node.sleepUntil(nextLeavesMillis);
         nextLeavesMillis = node.nowMillis()
                 + Math.min(LONGEST_GAP_MILLIS, node.members().with(Role.COMMIT).size() - 1);
         try {

@@ -166,7 +166,10 @@ public final class Lookups {
         }
     }
 
-    /** This node first if its copy is loaded, and last if it is still loading. Each node has its favourite among the others that are fit. */
+    /**
+     * This node first if its copy is loaded, and last if it is still loading. Each node has its favourite among the
+     * others that are fit.
+     */
     private List<String> holdersInOrder(TableName table) {
         List<String> holders = new ArrayList<>(node.placement(table).holders());
         boolean holds = holders.remove(node.id());

@@ -24,9 +24,7 @@ public final class Staging {
     /** The deadline allows for a copy that fetches at least this fast. */
     private static final long BYTES_PER_MILLI = 20_000;
 
-    /**
-     * Asks a serving node to fetch a file, and to keep it until the record that guards it is gone.
-     */
+    /** Asks a serving node to fetch a file, and to keep it until the record that guards it is gone. */
     public record Stage(TableName table, PointerStore.Condition guard, FileRef file, MappedFiles.Route route)
             implements Call<Boolean> {
         @Override

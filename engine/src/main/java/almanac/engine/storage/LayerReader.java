@@ -91,11 +91,13 @@ public final class LayerReader {
                     files.isSmall(file) || (lane == Lane.BULK && (long) (to - from) * PROBE_BYTES > file.length());
             KeyedFile whole = readWhole ? KeyedFile.of(scheduler.await(files.read(file, lane))) : null;
             for (Key key : keys.subList(from, to)) {
-                byte[] value = whole == null ? null : whole.get(key.hash(), key.bytes());
                 if (whole == null) {
                     probes.add(new Probe(layer.kind(), key, probe(layer, file, key, lane)));
-                } else if (value != null) {
-                    probes.add(new Probe(layer.kind(), key, CompletableFuture.completedFuture(value)));
+                } else {
+                    byte[] value = whole.get(key.hash(), key.bytes());
+                    if (value != null) {
+                        probes.add(new Probe(layer.kind(), key, CompletableFuture.completedFuture(value)));
+                    }
                 }
                 if (probes.size() >= PROBES_AT_ONCE) {
                     settle(probes, found);

@@ -28,10 +28,7 @@ final class Barriers {
     }
 
     private boolean askInTurn() {
-        long now = node.nowMillis();
-        if (now < earliestMillis) {
-            node.scheduler().sleep(earliestMillis - now);
-        }
+        node.sleepUntil(earliestMillis);
         next = null;
         earliestMillis = node.nowMillis() + GAP_MILLIS;
         try {
