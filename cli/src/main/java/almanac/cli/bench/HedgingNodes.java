@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests the way the Java client does by default. One that fails, or has no answer for half a second, is also
- * sent to another node, and the first gets no more until it answers a health probe, and then few at first. Use it only on its loop.
+ * sent to another node, and the first gets no more until it answers a health probe, and then few at first. Use it
+ * only on its loop.
  */
 final class HedgingNodes {
     private static final long FIRST_PATIENCE_MILLIS = 500;

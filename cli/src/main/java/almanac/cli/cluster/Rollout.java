@@ -137,7 +137,6 @@ final class Rollout {
     }
 
     private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
-
         Watch.Status known = watch.seenBy(nodes.getFirst());
         for (NodeConfig node : nodes) {
             if (!known.says(node, "ready")) {

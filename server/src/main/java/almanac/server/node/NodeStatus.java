@@ -123,7 +123,6 @@ final class NodeStatus {
         status.put("digest", roster.current().digest());
         status.put("needs_restart", roster.needsRestart());
         status.put("store_nodes", roster.atStart().with(Role.STORE).size());
-
         return status;
     }
 

@@ -48,8 +48,10 @@ final class Feed implements AutoCloseable {
         thread.start();
     }
 
-    /** Nothing counts as news before the map has reached {@code least}. An answer marked complete holds no changes: it
-     * tells the reader to fetch an image of at least its revision. */
+    /**
+     * Nothing counts as news before the map has reached {@code least}. An answer marked complete holds no changes: it
+     * tells the reader to fetch an image of at least its revision.
+     */
     CompletableFuture<byte[]> changesAfter(PointerMap map, long after, long least) {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(HOLD_MILLIS);
         Reader reader = new Reader(map, after, least, deadlineNanos, new CompletableFuture<>());

@@ -101,12 +101,7 @@ final class PointerEndpoint implements AutoCloseable {
             resync(response, run.map(), Long.parseLong(request.getParam("least")));
         } else if (path.equals(Wire.CHANGES)
                 && Long.toString(run.map().position().groupId()).equals(request.getParam("group"))) {
-            reply(
-                    response,
-                    feed.changesAfter(
-                            run.map(),
-                            Long.parseLong(request.getParam("after")),
-                            Long.parseLong(request.getParam("least"))));
+            sendChanges(request, run.map(), Long.parseLong(request.getParam("least")));
         } else if (!run.leads()) {
             refuse(response, 503, "it is not the leader");
         } else if (path.equals(Wire.ENTRY)) {
@@ -115,7 +110,7 @@ final class PointerEndpoint implements AutoCloseable {
             UUID client = UUID.fromString(request.getParam("client"));
             reply(response, run.submit(client, Long.parseLong(request.getParam("call")), body));
         } else if (path.equals(Wire.CHANGES)) {
-            reply(response, feed.changesAfter(run.map(), Long.parseLong(request.getParam("after")), 0));
+            sendChanges(request, run.map(), 0);
         } else if (path.equals(Wire.JOIN)) {
             sendImage(
                     response,
@@ -124,6 +119,10 @@ final class PointerEndpoint implements AutoCloseable {
         } else {
             refuse(response, 404, "no such call");
         }
+    }
+
+    private void sendChanges(HttpServerRequest request, PointerMap map, long leastRevision) {
+        reply(request.response(), feed.changesAfter(map, Long.parseLong(request.getParam("after")), leastRevision));
     }
 
     private void resync(HttpServerResponse response, PointerMap map, long leastRevision) {

@@ -23,8 +23,8 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
  * Guards the Raft port. Ratis can't add a header to its calls, but each one carries the group's id, so that id is an
- * HMAC of the cluster's secret and serves as the token. Only votes, appends, snapshot notices and hand-overs get through: Ratis's
- * own refusals and its admin calls would give the id away.
+ * HMAC of the cluster's secret and serves as the token. Only votes, appends, snapshot notices and hand-overs get
+ * through: Ratis's own refusals and its admin calls would give the id away.
  */
 final class RaftGate implements ServerInterceptor {
     private static final String HMAC = "HmacSHA256";

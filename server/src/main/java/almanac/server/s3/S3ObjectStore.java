@@ -171,22 +171,24 @@ public final class S3ObjectStore implements ClosableObjectStore {
         }
     }
 
-    /** S3 shortens a range that runs past the end. */
     private JoinedGets joinedGets(Lane lane) {
         return new JoinedGets(
                 IN_A_MOMENT,
-                (name, offset, length) -> call(lane, name, client -> {
-                    ResponseBytes<GetObjectResponse> reply = client.getObjectAsBytes(get -> get.bucket(bucket)
-                            .key(name)
-                            .range("bytes=" + offset + "-" + (offset + length - 1))
-                            .overrideConfiguration(limit(lane)));
-                    byte[] bytes = reply.asByteArrayUnsafe();
-                    String range = "bytes " + offset + "-" + (offset + bytes.length - 1) + "/";
-                    if (!String.valueOf(reply.response().contentRange()).startsWith(range)) {
-                        throw ErrorCode.UNAVAILABLE.because("S3 sent other bytes of " + name + " than were asked for");
-                    }
-                    return bytes;
-                }));
+                (name, offset, length) -> call(lane, name, client -> upTo(client, name, offset, length, lane)));
+    }
+
+    /** S3 shortens a range that runs past the end. */
+    private byte[] upTo(S3Client client, String name, long offset, int length, Lane lane) {
+        ResponseBytes<GetObjectResponse> reply = client.getObjectAsBytes(get -> get.bucket(bucket)
+                .key(name)
+                .range("bytes=" + offset + "-" + (offset + length - 1))
+                .overrideConfiguration(limit(lane)));
+        byte[] bytes = reply.asByteArrayUnsafe();
+        String range = "bytes " + offset + "-" + (offset + bytes.length - 1) + "/";
+        if (!String.valueOf(reply.response().contentRange()).startsWith(range)) {
+            throw ErrorCode.UNAVAILABLE.because("S3 sent other bytes of " + name + " than were asked for");
+        }
+        return bytes;
     }
 
     /** HTTP has no empty range. A listing, unlike HEAD, tells a missing key from a missing bucket. */
