@@ -52,6 +52,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [Backup, and the versions after a recovery](backup-and-recovery.md)
 - [Adding and removing nodes](changing-nodes.md)
+- [Planned stops, and changing the pointer nodes under load](planned-changes.md)
 - [TLS](tls.md)
 - [Fairness between tenants](fairness.md)
 - [The command line: builds, processes and uploads in parts](command-line.md)

@@ -1,7 +1,8 @@
 # Adding and removing nodes
 
 Nodes read cluster.json only at their start, so the smallest design was to edit the file and restart every node. The
-alternatives were reasoned about; the mixed one was built.
+alternatives were reasoned about; the mixed one was built. Pointer nodes have since come to
+[change without a restart](planned-changes.md).
 
 | Option | For | Against |
 |---|---|---|

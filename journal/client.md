@@ -39,7 +39,8 @@ another thread moved the table's preferred copy, the same lagging copy was asked
 lookup now remembers whom it has asked since its last pause.
 
 **A node that comes back waits 15 s** (reasoned). A restarted node greets before it has loaded its copies, and forwards meanwhile.
-Its replies trickle, so it is slow without being silent. A node that loads for longer than that is still exposed to this.
+Its replies trickle, so it is slow without being silent. A node that loads for longer than that was still exposed to this, so
+tables now [return bit by bit](planned-changes.md#a-serving-node-that-is-loading).
 
 With both in (commit 7a3aa09), `bench failover --victims serve` at the full load on an idle machine failed no lookup in three runs, with
 p99.9 of 35, 25 and 57 ms and a maximum of 180. That includes the node's return, which `Drive` leaves out: there, p99.9 was 13 ms for a
