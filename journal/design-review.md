@@ -37,3 +37,28 @@ rules of one to five lines, spelled differently each time, which only reading fo
 - **`Disk` and `Threads` live in the store's package**, although other packages use them.
 - **Names that recur across packages**, such as `Run`, `Slice`, `Catalog` and `Placement`. Each is plain where it stands.
 - **`PeerNetwork`'s constructor without TLS and a few counters** are there only for tests.
+
+## The second review
+
+**Method.** A model read what had changed in the main source of `engine`, `server`, `client` and `cli` since commit 156b011, and most
+of the checker's new faults. The same scripts listed repeated lines and names that nothing uses. All 15 pairs that they found were
+alike only in shape, mostly lists of fields, and no method or setting had been left without a use. Nothing was timed.
+
+| Found | Now |
+|---|---|
+| An upload's opening and end had grown to half of `TableOperations` | `UploadOperations`. What both need is in `Draft` and `DraftPlacement` |
+| Placement, with its changes since a revision, was most of `NodeRoutes` | `PlacementRoutes` |
+| `Calls` caught what it had just thrown, beside the catch that every handler has | One catch |
+| Packs and barriers each spelled out a wait for a moment | `Node.sleepUntil` |
+| The leader and a follower answered the feed in two branches that repeated each other | `PointerEndpoint.sendChanges` |
+| `LayerReader` tested one condition twice, and S3's ranged get was a lambda within a lambda | Once; a method |
+
+These were left, since their files were still changing:
+
+- **`pointer/Member` has 400 lines and a second job:** keeping the list of pointer nodes and their addresses.
+- **`CopyFolder` both loads files and offers them to neighbours.** Offering could go with `PackedFiles`, whose name suggests a
+  committer's packs although it means compressed.
+- **A compressed file's table is read in two steps in two places,** `CompressingStore` and `UnpackedReads`. One waits and one doesn't.
+- **`store.Turns` and the engine's `Permits` are the same idea,** one for threads and futures, and one for tasks.
+- **The benchmark repeats the client's easing of a node that has come back,** as it does its hedging.
+- **The checker passes `--force` when it replaces a node of several roles,** for a refusal that the commands no longer make.
