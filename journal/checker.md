@@ -104,6 +104,41 @@ Each new check fails on a doctored record in `VerifierTest` or `BackupTest`. No 
 Wrong guesses about the rules, each corrected from a record: that making a table counts as an upload (a drop did), and that a
 patched row goes uncounted only if all its earlier edits were patched again.
 
+## The third pass
+
+The promises were listed once more before the checker's source was opened. What it lacked was faults that overlap: during a
+backup, a planned stop or a change of members. It also lacked S3's outages, damage to a running pointer node, more than three
+copies, and tokens that change under faults. Two holes were in the checks themselves: a 500 counted as any other open outcome,
+and the Java client's failures, and its refusals over RESP, were never judged. This time the server's source was read, to aim a
+fault at a backup and to explain what was found.
+
+| Choice | Instead of | Why (reasoned, not built) |
+|---|---|---|
+| S3 fails in a TCP relay | Killing SeaweedFS | That would test SeaweedFS's durability, and never cut a reply at an odd byte |
+| A backup is frozen as it begins to write, and woken inside the fault | Faults at random times | It is over in about a second |
+| Each such backup is recovered | `backup --verify` | Checksums can't show a missing write |
+
+| Found | Seen | Outcome |
+|---|---|---|
+| An S3 reply that was cut inside a header's value passed as whole | 67 replies of 500. A scripted server then gave an empty listing without an error, which could have misled the cleaner into a loss | Fixed in 87de8b4 |
+| After a pointer node was added, the leader sent one old voter nothing more, and the command hung | Once in four additions, on a saturated machine | A leader now steps down in that case (bf83493) |
+| The commit of an upload in parts that had met a full disk answered 507 for ever | Once | Fixed in 906cc09. No later run here met the case again |
+| Temurin 25.0.3's compiler crashed a serving node, compiling a new method of the edit path | Twice, 6 and 7 minutes after the node's start | The method was rewritten (d9850f0). `check record` doesn't see a node exit: a watch on the status did |
+| A pointer leader that got SIGTERM left no leader for 24 s | Once, on a saturated machine | It now hands over (0ecbcef) |
+| A node turned one lookup away while another stopped | 1 of 11,333, with three nodes on 2 cores | Not explained |
+| A node wasn't safe to stop 3 minutes after a fault | Once, with three nodes on 2 cores | Not explained. It held a table's only copy at the end, which the workload had asked for |
+
+The checker was wrong four times. Each correction narrows or widens one case, and was made after reading the record:
+
+- A backup's version was taken as the first with the exported rows. A deletion of an absent row changes no row, yet a later upload
+  counts it. Each such version is now tried.
+- A base that a backup held was recognised by the conflict's `version`, which is the table's current one. Now it is by the base.
+- A put that was older than a column counted as having written that column's empty cell. Such a row may now be counted or not.
+- A request for one copy that had timed out landed during a planned stop. An operator's command now waits for those.
+
+One rule is known to ask more than the docs, and was left so: `changes` after version N may expire only once commit N + 2 has,
+where N + 1 would do. It fails only if the workload idles for longer than the history, as it did once behind the 507.
+
 ## Runs
 
 The one machine was shared with other work throughout, so stalls are rough. CPU time wasn't recorded.
