@@ -62,3 +62,7 @@ These were left, since their files were still changing:
 - **`store.Turns` and the engine's `Permits` are the same idea,** one for threads and futures, and one for tasks.
 - **The benchmark repeats the client's easing of a node that has come back,** as it does its hedging.
 - **The checker passes `--force` when it replaces a node of several roles,** for a refusal that the commands no longer make.
+
+**The upload path was tried again** on a running cluster, since small files now take one swap and large ones are copied off the event
+loop. A file of 600 bytes and one of 0.9 MB were each sent in 68 forms, with the same results: 22 gave the same table, 39 with other cells were
+stored as written, and 7 were refused. A file of 5 MB gave the same table in 12 forms, and was refused in an undeclared windows-1252.
