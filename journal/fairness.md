@@ -57,3 +57,6 @@ rate limit helped, and its default was off in effect.
 The first three were only reasoned. With the window, the same flood got 18,000 edits a second and left the others at 60 to 76 ms.
 "Slow" is a capped mean, so that one cold table narrows nothing, and is relative to the fastest recent edit, so that a distant store doesn't either.
 It doesn't see harm that arises on serving nodes alone.
+
+At first the window widened only while it held edits back, so one narrowing lasted until the next backlog, such as an election's. That was found by
+reading, after edits had waited 2.8 s for a killed leader on separate machines; whether it was the cause isn't known. It now opens after 5 calm seconds.

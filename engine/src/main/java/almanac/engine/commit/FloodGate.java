@@ -24,6 +24,8 @@ final class FloodGate {
 
     private static final long FASTEST_SPAN_MILLIS = 30_000;
     private static final long LONGEST_HOLD_MILLIS = 2000;
+    /** After so long without harm the window opens wide, or it would hold back the backlog of the next election. */
+    private static final long CALM_MILLIS = 5000;
 
     private static final class Tenant {
         final Deque<Waiting> held = new ArrayDeque<>(0);
@@ -63,6 +65,9 @@ final class FloodGate {
         if (oldest != null && edit.sinceMillis() - oldest.sinceMillis() > LONGEST_HOLD_MILLIS) {
             throw ErrorCode.TOO_MANY_REQUESTS.because(
                     "This tenant sends more edits than fit beside the others'. Slow down, or send them in batches.");
+        }
+        if (edit.sinceMillis() - CALM_MILLIS > narrowedAtMillis) {
+            windowBytes = widestBytes;
         }
         tenant.held.add(edit);
         release(tenant);

@@ -30,6 +30,8 @@ class FloodGateTest {
     private long busyUntilMicros;
     private long answerMicros = 10_000;
     private int flooded;
+    private int started;
+    private boolean flooding = true;
 
     @Test
     void quietTenantsStayFastBesideAFloodThatGetsMostOfTheRest() {
@@ -48,6 +50,17 @@ class FloodGateTest {
         flood();
         run();
         assertThat(flooded).isGreaterThan(9900 * SECONDS);
+    }
+
+    @Test
+    void backlogLongAfterAFloodIsNotHeldBack() {
+        sendQuietEdits();
+        after(1_000_000, this::flood);
+        after(5_000_000, () -> flooding = false);
+        run();
+        started = 0;
+        flood();
+        assertThat(started).isEqualTo(FLOOD_IN_FLIGHT);
     }
 
     @Test
@@ -105,12 +118,15 @@ class FloodGateTest {
         Waiting edit = edit("flood");
         edit.outcome().thenRun(() -> {
             flooded++;
-            after(0, this::keepEditing);
+            if (flooding) {
+                after(0, this::keepEditing);
+            }
         });
         gate.admit(edit);
     }
 
     private void commit(Waiting edit) {
+        started++;
         busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + MICROS_PER_EDIT;
         after(busyUntilMicros + answerMicros - nowMicros, () -> edit.outcome().complete(new Outcome.Committed(1)));
     }
