@@ -75,3 +75,7 @@ folder's lock, which a dying process seems to free before its sockets. It now co
 
 **Growth from one pointer member could lose acknowledged swaps** if the first machine was later restored with its old cluster.json.
 The [second reading against the libraries](library-review.md#second-reading-live-member-changes-small-uploads-the-trash-and-planned-stops) found it.
+
+**A damaged copy could reload for ever** (seed 507,660, one of 12,000). Its staging still held the damaged file open, so each reload got the
+same mapping back unverified; and the staging was kept because the copy was reloading. No answer was wrong, since each read is checked. A reload now drops
+the stagings of the copy's own files.

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -299,20 +300,26 @@ public final class Copies {
     }
 
     private void tidy() {
-        staged.removeIf(stage -> {
+        unstage(stage -> {
             Copy copy = copies.get(stage.table());
-            boolean over = node.catalog().revision() >= stage.guard().generation()
+            return node.catalog().revision() >= stage.guard().generation()
                     && !node.catalog().has(stage.guard().key())
                     && (copy == null || !isOnOlderSnapshot(copy, stage));
-            if (over) {
-                openFiles.release(stage.file());
-            }
-            return over;
         });
         if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null)) {
             ready = true;
             disk.deleteLeftovers();
         }
+    }
+
+    private void unstage(Predicate<Staging.Stage> isOver) {
+        staged.removeIf(stage -> {
+            boolean over = isOver.test(stage);
+            if (over) {
+                openFiles.release(stage.file());
+            }
+            return over;
+        });
     }
 
     /** A copy that is still on its way may be about to use a staged file. */
@@ -326,6 +333,8 @@ public final class Copies {
             Copy copy = copies.get(name);
             if (copy != null && copy.view != null) {
                 LOG.warn("A file of the copy of {} is damaged, and will be fetched again", name);
+                // A file that stays open for its staging would come back unverified.
+                unstage(stage -> copy.files.containsKey(stage.file()));
                 copy.damaged = true;
                 copy.view = null;
                 follow(name);

@@ -44,6 +44,12 @@ class SimulationTest {
         assertThatNoException().isThrownBy(() -> Simulation.run(306_755, new TreeMap<>()));
     }
 
+    /** In this seed a merged run is damaged just after its commit, while its staging still holds it open. */
+    @Test
+    void damagedFileThatWasStagedIsFetchedAgain() {
+        assertThatNoException().isThrownBy(() -> Simulation.run(507_660, new TreeMap<>()));
+    }
+
     @Test
     void seedReplaysExactly() {
         long trace = Simulation.run(5, new TreeMap<>());
