@@ -79,3 +79,7 @@ The [second reading against the libraries](library-review.md#second-reading-live
 **A damaged copy could reload for ever** (seed 507,660, one of 12,000). Its staging still held the damaged file open, so each reload got the
 same mapping back unverified; and the staging was kept because the copy was reloading. No answer was wrong, since each read is checked. A reload now drops
 the stagings of the copy's own files.
+
+**An edit that an undo brought back could be overwritten uncounted.** If a patch of the same row raced the undo, the restored cell was marked as a file's. A
+later upload then changed it without counting it, or dropped its column without a conflict. The checker found the first on separate machines; the simulation's model
+had the same mistake. A cell that differs from the previous file's now counts as edited, whatever its version.

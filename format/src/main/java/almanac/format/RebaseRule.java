@@ -63,19 +63,19 @@ public final class RebaseRule {
     public Result apply(Entry now, @Nullable List<String> old, @Nullable List<String> fresh) {
         Entry moved = move(now);
         if (!needsFresh(now)) {
-            return staysWhole(now, moved);
+            return staysWhole(now, moved, null);
         }
         List<String> before = moved.cells();
         List<String> oldMoved = old == null ? null : move(old, "");
         boolean fileWins = overwrite || fileWins(oldMoved, fresh, before);
         List<String> left = fileWins ? fresh : merge(oldMoved, fresh, before);
         if (now.version() > base) {
-            return left == null ? staysWhole(now, moved) : patchOver(now, moved, left, fileWins, old);
+            return left == null ? staysWhole(now, moved, old) : patchOver(now, moved, left, fileWins, old);
         }
         boolean differsFromFile = !Objects.equals(left, fresh);
         boolean changed = changesExistingCells(before, left);
         Fate fate = new Fate(false, !changed && differsFromFile, changed, before, left);
-        String lost = fileWins ? null : lostColumn(now, cell -> differsFromFile || differs(now, old, cell));
+        String lost = fileWins ? null : lostColumn(now, old, cell -> differsFromFile || differs(now, old, cell));
         return new Result(differsFromFile ? withCells(moved, left) : null, fate, lost);
     }
 
@@ -99,9 +99,9 @@ public final class RebaseRule {
         return merged;
     }
 
-    private Result staysWhole(Entry now, Entry moved) {
+    private Result staysWhole(Entry now, Entry moved, @Nullable List<String> old) {
         Fate fate = new Fate(true, false, false, moved.cells(), moved.cells());
-        return new Result(moved, fate, lostColumn(now, _ -> true));
+        return new Result(moved, fate, lostColumn(now, old, _ -> true));
     }
 
     private Result patchOver(Entry now, Entry moved, List<String> left, boolean fileWins, @Nullable List<String> old) {
@@ -113,13 +113,14 @@ public final class RebaseRule {
             if (written > base) {
                 after.set(cell, before.get(cell));
             } else {
-                // A row that the previous file lacks is there only through edits, whoever first wrote its cells.
-                boolean edited = written > 0 || (old == null && sources[cell] >= 0);
+                // What the previous file doesn't hold is there only through an edit, even one that a restore brought
+                // back.
+                boolean edited = written > 0 || (sources[cell] >= 0 && differs(now, old, sources[cell]));
                 overwritten |= edited && !after.get(cell).equals(before.get(cell));
             }
         }
-        String lost =
-                lostColumn(now, cell -> now.cellVersions().get(cell) > base || (!fileWins && differs(now, old, cell)));
+        String lost = lostColumn(
+                now, old, cell -> now.cellVersions().get(cell) > base || (!fileWins && differs(now, old, cell)));
         return new Result(withCells(moved, after), new Fate(true, false, overwritten, before, after), lost);
     }
 
@@ -151,14 +152,15 @@ public final class RebaseRule {
     }
 
     /** A put that left a column empty loses nothing when the column goes. */
-    private @Nullable String lostColumn(Entry now, Predicate<Integer> stays) {
+    private @Nullable String lostColumn(Entry now, @Nullable List<String> old, Predicate<Integer> stays) {
         List<String> cells = now.cells();
         if (cells == null) {
             return null;
         }
         for (int cell : removed) {
             long written = now.cellVersions().get(cell);
-            if (written > 0 && (written > now.wholeVersion() || !cells.get(cell).isEmpty()) && stays.test(cell)) {
+            boolean edited = written > 0 || (old != null && differs(now, old, cell));
+            if (edited && (written > now.wholeVersion() || !cells.get(cell).isEmpty()) && stays.test(cell)) {
                 return from.cellNames().get(cell);
             }
         }

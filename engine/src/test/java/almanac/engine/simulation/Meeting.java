@@ -141,6 +141,14 @@ final class Meeting {
         Model.Mark mark = now.edited().get(key);
         Map<String, Boolean> written = new TreeMap<>(mark.written());
         written.keySet().removeIf(column -> !now.rows().get(key).get(column).equals(row.get(column)));
+        // What a restore brings back beside its file was written by edits too.
+        if (row != null) {
+            incoming.file().getOrDefault(key, Map.of()).forEach((column, value) -> {
+                if (row.containsKey(column) && !value.equals(row.get(column))) {
+                    written.putIfAbsent(column, true);
+                }
+            });
+        }
         marks.put(key, new Model.Mark(mark.version(), written));
         rows.compute(key, (_, _) -> row);
     }

@@ -174,6 +174,22 @@ class UploadsMeetWritesTest {
     }
 
     @Test
+    void editThatAnUndoBroughtBackBesideAPatchIsStillAnEdit() {
+        play(scene -> {
+            scene.patch("x", "a=mine");
+            UploadResult overwriting = scene.replace("overwrite_edits=true", "id,a,b", "x,1,1", "y,1,1");
+            scene.patch("x", "b=1");
+            scene.undo(overwriting);
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace("allow_schema_change=true", "id,b", "x,1", "y,1"));
+
+            Scene.OpenUpload upload = scene.open("", "id,a,b", "x,2,1", "y,1,1");
+            scene.patch("x", "b=racing");
+            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(1, 0, 1));
+            assertThat(scene.rows()).containsExactly("x,2,racing", "y,1,1");
+        });
+    }
+
+    @Test
     void retryOfAnUploadThatWasCutShortKeepsItsBase() {
         play(scene -> {
             Ask ask = scene.upload(TABLE, "overwrite_edits=true", "id,a,b", "x,2,2");
