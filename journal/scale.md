@@ -137,6 +137,18 @@ So followers serve the feed only past a rate. At 60 nodes neither source is clea
 acknowledgements level. Answering only the nodes that hold a changed table would shorten a round from 7.5 to about 4.5 ms (reasoned), but
 the pointer service would have to know the placement.
 
+## 12. Kills at the peak
+
+| On 20 copies, under the load | Longest wait of an edit, s | The Java client's p99.9, ms |
+|---|---|---|
+| c645c73 | 1.6 | 21 to 25 |
+| 361bc1b, two runs with a warm-up of 45 s | 1.4; 2.8 | 63 to 140; 125 to 132 |
+| af100f7, with one of 75 s | 2.3 | 22 |
+
+The client's worst windows at 361bc1b were the run's first, and had no fault in them, so a cold generator is the likely cause. Every long wait of an edit was at the
+pointer leader's death, and **its cause is not known**. Ten such kills on one machine cost 0.7 to 1.1 s each. The two waits over 2 s both came while a replace ran,
+when the backlog of the election competes with it, and clients resend what has been silent for half a second.
+
 The replace on 20 copies continues in [spreading a table](spread.md), a tenant's flood in [fairness](fairness.md), and restarts in
 [planned changes](planned-changes.md).
 
