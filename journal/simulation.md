@@ -61,3 +61,6 @@ The last fix was followed by only a short run. Why the gaps showed in the last r
   noticed a lost reply would hold a table's merge for that long.
 - Puts never fail for lack of room. With three serving nodes, no copy is moved off a lost one. Backups, tenants and
   tokens take no part.
+
+Seed 608,162 failed because its own reader was still taking an export, a piece a second, when the 75 s for records ran out. The pin was right, and the check
+was wrong. It now excuses only pins, only while an export moves, and wants them gone 2 s after its last piece.

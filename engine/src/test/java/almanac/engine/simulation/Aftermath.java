@@ -24,6 +24,9 @@ final class Aftermath {
     /** For tries that clients gave up on, slow exports and messages that come late. */
     private static final long STRAGGLERS_MILLIS = 60_000;
 
+    private static final long LONGEST_EXPORT_MILLIS = 600_000;
+    private static final long UNPIN_MILLIS = 2000;
+
     private final Cluster cluster;
     private final Auditor auditor;
     private final FakePointers pointers;
@@ -43,7 +46,10 @@ final class Aftermath {
                 () -> pointers.names(Upload.FAMILY).stream()
                         .filter(id -> pointers.get(Upload.FAMILY, id).progress().state() != Upload.State.OPEN)
                         .toList());
-        becomesEmpty(STRAGGLERS_MILLIS + settings.uploadIdleMillis(), "records", this::leftoverRecords);
+        becomesEmpty(
+                STRAGGLERS_MILLIS + settings.uploadIdleMillis(), "records", this::recordsBesideThePinOfASlowExport);
+        becomesEmpty(LONGEST_EXPORT_MILLIS, "exports", () -> isExporting() ? leftoverRecords() : List.of());
+        becomesEmpty(0, "records", this::leftoverRecords);
         Set<String> old = new TreeSet<>(cluster.objects.names(""));
         List<String> sweeps = pointers.names(Sweep.FAMILY);
         long cleaningMillis = settings.relocationMillis() + settings.historyMillis() + 10 * settings.cleaningMillis();
@@ -80,6 +86,22 @@ final class Aftermath {
             }
         }
         return lagging;
+    }
+
+    private boolean isExporting() {
+        return cluster.world.nowMillis() - cluster.world.lastExportPieceMillis < UNPIN_MILLIS;
+    }
+
+    /** An export rightly keeps its pin for as long as its reader takes, which may be a second for each of many pieces. */
+    private List<String> recordsBesideThePinOfASlowExport() {
+        List<String> left = leftoverRecords();
+        if (isExporting()) {
+            pointers.names(Claims.Claim.FAMILY).stream()
+                    .map(name -> pointers.get(Claims.Claim.FAMILY, name))
+                    .filter(claim -> claim.pinned() != null)
+                    .forEach(claim -> left.remove("claim of " + claim.node()));
+        }
+        return left;
     }
 
     /** Each committer keeps one claim open. */

@@ -46,6 +46,7 @@ final class Export implements Reads.Output {
         for (Decoder in = new Decoder(formatted); in.hasMore(); ) {
             rows.add(schema.named(in.text(), Cells.decode(in.bytes())));
         }
+        reader.world.lastExportPieceMillis = reader.world.nowMillis();
         return reader.timer(pauseMillis);
     }
 }

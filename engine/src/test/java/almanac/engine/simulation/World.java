@@ -29,6 +29,9 @@ final class World {
     /** Whether some file has been damaged on purpose. */
     boolean hasDamage;
 
+    /** When the reader of an export last took a piece. */
+    long lastExportPieceMillis = Long.MIN_VALUE / 2;
+
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private volatile Thread baton;
     private Thread driver;
