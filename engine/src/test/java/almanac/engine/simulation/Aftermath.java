@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.catalog.Claims;
@@ -46,10 +48,16 @@ final class Aftermath {
                 () -> pointers.names(Upload.FAMILY).stream()
                         .filter(id -> pointers.get(Upload.FAMILY, id).progress().state() != Upload.State.OPEN)
                         .toList());
-        becomesEmpty(
-                STRAGGLERS_MILLIS + settings.uploadIdleMillis(), "records", this::recordsBesideThePinOfASlowExport);
-        becomesEmpty(LONGEST_EXPORT_MILLIS, "exports", () -> isExporting() ? leftoverRecords() : List.of());
-        becomesEmpty(0, "records", this::leftoverRecords);
+        long recordsMillis = STRAGGLERS_MILLIS + settings.uploadIdleMillis();
+        long dueMillis = cluster.world.nowMillis() + recordsMillis;
+        becomesEmpty(recordsMillis + LONGEST_EXPORT_MILLIS, "records", () -> {
+            if (cluster.world.nowMillis() > dueMillis) {
+                assertThat(recordsBesideThePinOfASlowExport())
+                        .as("records after %d ms", recordsMillis)
+                        .isEmpty();
+            }
+            return leftoverRecords();
+        });
         Set<String> old = new TreeSet<>(cluster.objects.names(""));
         List<String> sweeps = pointers.names(Sweep.FAMILY);
         long cleaningMillis = settings.relocationMillis() + settings.historyMillis() + 10 * settings.cleaningMillis();

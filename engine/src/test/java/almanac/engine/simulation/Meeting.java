@@ -145,7 +145,7 @@ final class Meeting {
         if (row != null) {
             incoming.file().getOrDefault(key, Map.of()).forEach((column, value) -> {
                 if (row.containsKey(column) && !value.equals(row.get(column))) {
-                    written.putIfAbsent(column, true);
+                    written.putIfAbsent(column, !row.get(column).isEmpty());
                 }
             });
         }
