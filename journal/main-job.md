@@ -137,3 +137,7 @@ the eight threads that parse; that was not measured.
 The rebase and the staging now leave 0.3 to 0.5 s. The rest is 9.45 GB going to one disk, which cannot begin before the last byte. In the third round,
 which followed a run on S3, that took twice as long in both replaces for the same CPU time, and in the paced one edits waited 6 s. We suspect the
 virtual disk, as in the run of 28.7 s above, but did not measure it apart, and the old code's third run came before the slowdown.
+
+Wide rows under the load then took 29.8 s, against 16.6 before, and one table's peak of edits fell from 27,000 to 20,000 a second, both on a host that was short of
+processors. To look for a regression, 156b011 and the new code ran in turn on 14 cores of a shared machine. A quiet load of 6M wide rows took 6.3, 7.1 and 6.3 s before, and
+5.3, 5.5 and 5.3 after. The peak was 16,800, 17,500 and 18,000 before, and 17,700, 16,600 and 17,600 after. Wide rows under the full load were not compared.
