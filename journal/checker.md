@@ -123,12 +123,13 @@ fault at a backup and to explain what was found.
 | An S3 reply that was cut inside a header's value passed as whole | 67 replies of 500. A scripted server then gave an empty listing without an error, which could have misled the cleaner into a loss | Fixed in 87de8b4 |
 | After a pointer node was added, the leader sent one old voter nothing more, and the command hung | Once in four additions, on a saturated machine | A leader now steps down in that case (bf83493) |
 | The commit of an upload in parts that had met a full disk answered 507 for ever | Once | Fixed in 906cc09. No later run here met the case again |
-| Temurin 25.0.3's compiler crashed a serving node, compiling a new method of the edit path | Twice, 6 and 7 minutes after the node's start | The method was rewritten (d9850f0). `check record` doesn't see a node exit: a watch on the status did |
+| After a restore or an undo that raced a patch, a later upload overwrote a restored edit without counting it. The rows were right | Twice in one run, and only in the list: the count's slack for optional rows hid it | Fixed in 0cb43f4 |
+| Temurin 25.0.3's compiler crashed a serving node, compiling a new method of the edit path | Twice, 6 and 7 minutes after the node's start | The method was rewritten (d9850f0), and no node crashed in the 35 minutes of runs on those machines since. `check record` doesn't see a node exit: a watch on the status did |
 | A pointer leader that got SIGTERM left no leader for 24 s | Once, on a saturated machine | It now hands over (0ecbcef) |
 | A node turned one lookup away while another stopped | 1 of 11,333, with three nodes on 2 cores | Not explained |
 | A node wasn't safe to stop 3 minutes after a fault | Once, with three nodes on 2 cores | Not explained. It held a table's only copy at the end, which the workload had asked for |
 
-The checker was wrong four times. Each correction narrows or widens one case, and was made after reading the record:
+The checker was wrong four times. Each correction was made after reading the record, and each accepts a case that had failed:
 
 - A backup's version was taken as the first with the exported rows. A deletion of an absent row changes no row, yet a later upload
   counts it. Each such version is now tried.
@@ -184,3 +185,27 @@ and 2 clock jumps.
 
 Last, `bin/check-all` ran twice with seed 100, and made 58 faults each time. At b463fb2 one upload's list lacked an overwritten row
 ([bugs.md](bugs.md#found-by-the-last-check)). At a97874b, after that fix, nothing was broken. Neither ran on separate machines.
+
+The third pass ran on saturated cores, so its stalls say little. Runs before e421bba on one machine mostly used the quick compiler only.
+
+| Commit | Where | Seed | Faults | Violations when run |
+|---|---|---|---|---|
+| 156b011 | Loopback: backups, stops, damaged pointer nodes | 201 | 21 | 225 lookups in the leader's stop; the checker's choice of a backup's version |
+| aa02c13 | S3's outages | 202 | 10 | The 500s; 54 lookups in stops, from the checker's reading of RESP refusals and its late request for one copy |
+| 8de9e07 | Namespaces | 203 | 22 | The 507, and the rule for `changes` behind it |
+| 38b40d3 | Loopback, five serving nodes: stops and restarts | 204 | 24 | The checker's rule for a kept base |
+| c700964 | Eight clusters of three all-role nodes, each on 2 cores | 349 to 356 | 74 | The two that are unexplained; the checker's rule for a later column |
+| 7a41869 | Loopback: pointer nodes change | 205 | | The hung command. It was stopped, and not verified |
+| 7b2ece9 | S3's outages | 206 | 9 | 0 |
+| bf83493 | Loopback: pointer nodes change | 205 | 22 | 0 |
+| c052757 | Namespaces: full disks | 207 | 12 | 0 |
+| 4e77ba6 | Loopback: backups | 208 | 14 | 0 |
+| e421bba | `check-all`, stopped for a newer commit before `backups` and `s3` ended | 100 | 76 | 0 |
+| 0cb43f4 | `check-all` | 100 | 105 | 0 |
+| 92d86fc | Seven separate machines | 51 | 10 | 0 |
+| 8de9e07 | The same | 52 | 15 | 0, but a JVM crashed |
+| 5db83c2 | The same, with followers giving the feed | 53 | 18 | 0, but a JVM crashed |
+| c052757 | The same, for 10 minutes | 54 | 0 | 0 |
+| e421bba | Seven separate machines | 55 | 13 | The uncounted edit, twice |
+| af100f7 | The same, with followers giving the feed | 56 | 8 | 0 |
+| 0cb43f4 | Seven separate machines | 55 | 16 | 0 |
