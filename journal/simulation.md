@@ -63,5 +63,5 @@ The last fix was followed by only a short run. Why the gaps showed in the last r
   tokens take no part.
 
 Seed 608,162 failed because its own reader was still taking an export, a piece a second, when the 75 s for records ran out. The pin was right, and the check
-was wrong. Past that time it now excuses only pins, and only until 2 s after an export's last piece. A first rewrite also cut the 75 s short for
+was wrong. Past that time it now excuses one pin for each export, until 2 s after its last piece. A first rewrite also cut the 75 s short for
 other pins, and failed six sound seeds.

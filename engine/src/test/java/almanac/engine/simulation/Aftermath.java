@@ -96,19 +96,17 @@ final class Aftermath {
         return lagging;
     }
 
-    private boolean isExporting() {
-        return cluster.world.nowMillis() - cluster.world.lastExportPieceMillis < UNPIN_MILLIS;
-    }
-
-    /** An export rightly keeps its pin for as long as its reader takes, which may be a second for each of many pieces. */
+    /** An export rightly keeps its one pin for as long as its reader takes, which may be a second for each of many pieces. */
     private List<String> recordsBesideThePinOfASlowExport() {
+        long exports = cluster.world.lastPieceMillis.values().stream()
+                .filter(millis -> cluster.world.nowMillis() - millis < UNPIN_MILLIS)
+                .count();
         List<String> left = leftoverRecords();
-        if (isExporting()) {
-            pointers.names(Claims.Claim.FAMILY).stream()
-                    .map(name -> pointers.get(Claims.Claim.FAMILY, name))
-                    .filter(claim -> claim.pinned() != null)
-                    .forEach(claim -> left.remove("claim of " + claim.node()));
-        }
+        pointers.names(Claims.Claim.FAMILY).stream()
+                .map(name -> pointers.get(Claims.Claim.FAMILY, name))
+                .filter(claim -> claim.pinned() != null)
+                .limit(exports)
+                .forEach(claim -> left.remove("claim of " + claim.node()));
         return left;
     }
 

@@ -46,7 +46,7 @@ final class Export implements Reads.Output {
         for (Decoder in = new Decoder(formatted); in.hasMore(); ) {
             rows.add(schema.named(in.text(), Cells.decode(in.bytes())));
         }
-        reader.world.lastExportPieceMillis = reader.world.nowMillis();
+        reader.world.lastPieceMillis.put(this, reader.world.nowMillis());
         return reader.timer(pauseMillis);
     }
 }

@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -29,8 +31,8 @@ final class World {
     /** Whether some file has been damaged on purpose. */
     boolean hasDamage;
 
-    /** When the reader of an export last took a piece. */
-    long lastExportPieceMillis = Long.MIN_VALUE / 2;
+    /** When the reader of each export last took a piece. */
+    final Map<Export, Long> lastPieceMillis = new HashMap<>();
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private volatile Thread baton;
