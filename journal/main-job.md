@@ -141,3 +141,6 @@ virtual disk, as in the run of 28.7 s above, but did not measure it apart, and t
 Wide rows under the load then took 29.8 s, against 16.6 before, and one table's peak of edits fell from 27,000 to 20,000 a second, both on a host that was short of
 processors. To look for a regression, 156b011 and the new code ran in turn on 14 cores of a shared machine. A quiet load of 6M wide rows took 6.3, 7.1 and 6.3 s before, and
 5.3, 5.5 and 5.3 after. The peak was 16,800, 17,500 and 18,000 before, and 17,700, 16,600 and 17,600 after. Wide rows under the full load were not compared.
+
+The stall came back in one of three more paced runs, again its machine's third: 7.3 s, on all tables, in the window just after the commit. That points to what
+follows a commit, such as freeing files on the disk that the pointer logs share. It was not traced, and the older code has only one paced run, which had none.
