@@ -209,3 +209,6 @@ The third pass ran on saturated cores, so its stalls say little. Runs before e42
 | e421bba | Seven separate machines | 55 | 13 | The uncounted edit, twice |
 | af100f7 | The same, with followers giving the feed | 56 | 8 | 0 |
 | 0cb43f4 | Seven separate machines | 55 | 16 | 0 |
+
+A review of these corrections found two too loose. A full disk now excuses a closed upload only on a store node or a builder; the runs above were judged before
+that. The excuse for a put that may be older than its column still covers puts that aren't, since the model forgets when a carried put was made.

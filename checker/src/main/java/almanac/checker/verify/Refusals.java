@@ -84,6 +84,8 @@ final class Refusals {
             case "storage_full", "upload_closed" ->
                 write.openedBase() >= 0
                         && fullDisks.stream()
+                                .filter(fault -> !fault.nodes().stream()
+                                        .allMatch(node -> node.matches("(serve|pointer|commit)-.*")))
                                 .anyMatch(fault -> fault.startMicros() < write.endMicros()
                                         && write.startMicros() < fault.endMicros() + FULL_AFTERWARDS_MICROS);
             case "invalid_csv" -> request instanceof Request.Upload upload && upload.intent() == Intent.BROKEN_FILE;

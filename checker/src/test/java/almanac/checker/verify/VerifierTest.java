@@ -270,6 +270,8 @@ class VerifierTest extends DoctoredRecord {
         call("parts", Step.OPEN, EMPTY_FILE, 200, "{'upload':'u','base':2}");
         call("parts", Step.WRITE, EMPTY_FILE, 409, error("upload_closed"));
         assertThat(broken()).containsExactly(Promise.REFUSALS);
+        record.add(new Entry.Fault("full-disk", List.of("serve-1"), start, nowMicros));
+        assertThat(broken()).containsExactly(Promise.REFUSALS);
         record.add(new Entry.Fault("full-disk", List.of("build-1"), start, nowMicros));
         assertThat(broken()).isEmpty();
     }
