@@ -21,7 +21,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
-/** The contract, against SeaweedFS on loopback. It is skipped unless {@code weed} is on the PATH. */
+/** The contract, against SeaweedFS on loopback. Outside CI it is skipped unless {@code weed} is on the PATH. */
 class S3ObjectStoreTest extends ObjectStoreContract {
     private static final Map<String, String> KEYS =
             Map.of("AWS_ACCESS_KEY_ID", "test-id", "AWS_SECRET_ACCESS_KEY", "test-secret");
@@ -31,8 +31,9 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
     @BeforeAll
     void start(@TempDir Path folder) throws IOException {
-        assumeTrue(Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(entry -> Files.isExecutable(Path.of(entry, "weed"))));
+        assumeTrue(System.getenv("CI") != null
+                || Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "weed"))));
         int port = StoreCluster.freePort();
         List<String> command = new ArrayList<>(
                 List.of("weed", "server", "-s3", "-dir=" + folder, "-ip=127.0.0.1", "-ip.bind=127.0.0.1"));
