@@ -11,6 +11,8 @@ import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
 import almanac.engine.AlmanacException;
 import almanac.engine.Problem;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter.Dialect;
 import almanac.server.csv.CsvFault;
 import java.io.IOException;
@@ -107,7 +109,12 @@ final class Transfer {
     }
 
     private Splitter split() throws IOException {
-        Dialect dialect = new Dialect(source.isGzip(), query.get("delimiter"), query.get("charset"));
+        Dialect dialect = new Dialect(
+                new Encoding(
+                        source.isGzip() ? Encoding.Compression.GZIP : Encoding.Compression.NONE, query.get("charset")),
+                query.get("delimiter"),
+                CsvLayout.UNSTATED,
+                false);
         return new Splitter(source.stream(), dialect, pace.partBytes());
     }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter.Dialect;
 import almanac.server.csv.CsvFault;
 import almanac.server.csv.Slice;
@@ -97,7 +99,14 @@ class SplitterTest {
     }
 
     private static Splitter splitter(byte[] bytes, boolean gzip) throws IOException {
-        return new Splitter(new ByteArrayInputStream(bytes), new Dialect(gzip, null, null), PART_BYTES);
+        return new Splitter(
+                new ByteArrayInputStream(bytes),
+                new Dialect(
+                        new Encoding(gzip ? Encoding.Compression.GZIP : Encoding.Compression.NONE, null),
+                        null,
+                        CsvLayout.UNSTATED,
+                        false),
+                PART_BYTES);
     }
 
     private static ObjectNode error(int part, long line) {

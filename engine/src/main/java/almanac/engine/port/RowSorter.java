@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * part}.
  */
 public interface RowSorter {
-    /** How to read a file. A null leaves the choice to the file itself. */
-    record Dialect(
-            boolean gzip,
-            @Nullable String delimiter,
-            @Nullable String charset) {}
+    /**
+     * How to read a file. A null leaves the choice to the file itself.
+     *
+     * @param needsRows whether the upload is refused if this file has no rows, so that the reader may say why it has none
+     */
+    record Dialect(Encoding encoding, @Nullable String delimiter, CsvLayout layout, boolean needsRows) {}
 
     /** What to do with differing rows of one key. First and last go by part, then line. */
     enum Duplicates {
@@ -51,6 +52,9 @@ public interface RowSorter {
 
         /** A hash of the file's unzipped bytes, the same however they were cut into pieces. */
         String digest();
+
+        /** Whether the file stops inside a line, with no final line break, as one that was cut mostly does. */
+        boolean endsInsideLine();
 
         @Override
         void close();

@@ -5,18 +5,39 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
+import almanac.engine.port.Encoding.Compression;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The record of one saved part: its bytes as they were sent, in chunk objects numbered from {@code firstSequence}. */
-public record Part(long firstSequence, List<Integer> chunkBytes, boolean gzip) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Part(
+        long firstSequence,
+        List<Integer> chunkBytes,
+        boolean gzip,
+        @Nullable Boolean zstd,
+        @Nullable String charset) {
     public static final Family<Part> FAMILY = Family.of("part/", Part.class);
+
+    static Part of(long firstSequence, List<Integer> chunkBytes, Encoding encoding) {
+        Boolean zstd = encoding.compression() == Compression.ZSTD ? Boolean.TRUE : null;
+        return new Part(
+                firstSequence, chunkBytes, encoding.compression() == Compression.GZIP, zstd, encoding.charset());
+    }
+
+    Encoding encoding() {
+        Compression unlessGzip = zstd != null ? Compression.ZSTD : Compression.NONE;
+        return new Encoding(gzip ? Compression.GZIP : unlessGzip, charset);
+    }
 
     static String name(long upload, int number) {
         return Ids.text(upload) + "/" + number;

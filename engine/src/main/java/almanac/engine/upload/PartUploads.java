@@ -13,6 +13,7 @@ import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
 import almanac.engine.commit.Writes;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -61,14 +62,14 @@ public final class PartUploads {
     }
 
     /** Returns the part's number of rows once it is saved. */
-    public long putPart(TableName table, long id, int number, Body body, boolean gzip) {
+    public long putPart(TableName table, long id, int number, Body body, Encoding encoding) {
         if (number < 1 || number > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
         }
-        return log.inSlot(table, () -> savePart(table, id, number, body, gzip));
+        return log.inSlot(table, () -> savePart(table, id, number, body, encoding));
     }
 
-    private long savePart(TableName table, long id, int number, Body body, boolean gzip) {
+    private long savePart(TableName table, long id, int number, Body body, Encoding encoding) {
         node.catalog().sync();
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
@@ -76,11 +77,11 @@ public final class PartUploads {
         log.checkRoom(table);
         SavedBody saved = new SavedBody(node, body, id);
         try (RowSorter.Source source =
-                node.await(sorter.open(saved, upload.options().dialect(gzip), number))) {
+                node.await(sorter.open(saved, upload.options().dialectOfPart(encoding), number))) {
             Schema schema = likelySchema(upload, current, source.header());
             RowSorter.Spill rows = node.await(source.spill(schema, current.hash()));
             try {
-                Part part = saved.finish(gzip);
+                Part part = saved.finish(encoding);
                 record(table, id, number, part);
                 spills.put(id, number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));
                 return rows.rows();

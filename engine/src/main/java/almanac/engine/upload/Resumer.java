@@ -169,7 +169,7 @@ final class Resumer {
         }
         Body body = part.body(node.store(), upload.id());
         try (RowSorter.Source source =
-                node.await(sorter.open(body, upload.options().dialect(part.gzip()), number))) {
+                node.await(sorter.open(body, upload.options().dialectOfPart(part.encoding()), number))) {
             Schema schema = schemaOf.apply(source.header());
             RowSorter.Spill rows = node.await(source.spill(schema, table.hash()));
             spilled.put(number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));

@@ -4,6 +4,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,9 +46,9 @@ final class SavedBody implements Body {
     }
 
     /** Waits until all is saved. The body has been read to its end. */
-    Part finish(boolean gzip) {
+    Part finish(Encoding encoding) {
         drainTo(0);
-        return new Part(firstSequence, chunkBytes, gzip);
+        return Part.of(firstSequence, chunkBytes, encoding);
     }
 
     private void save(byte[] chunk) {

@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.AlmanacException;
 import almanac.engine.Node;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowSorter;
 import almanac.format.FileRef;
@@ -29,13 +30,16 @@ final class SmallFiles {
     }
 
     @Nullable
-    SmallFile build(Upload draft, Body body) {
+    SmallFile build(Upload draft, Body body, Encoding encoding) {
+        if (encoding.compression() != Encoding.Compression.NONE) {
+            return null;
+        }
         CompletableFuture<Body> whole = body.unasked().orElse(null);
         if (whole == null || draft.options().dryRun() || !node.scheduler().awaitDone(whole, ARRIVAL_MILLIS)) {
             return null;
         }
         try (Intake intake =
-                new Intake(node, sorter, node.await(whole), draft.options().dialect(false), 1)) {
+                new Intake(node, sorter, node.await(whole), draft.options().dialectOfFile(encoding), 1)) {
             return build(draft, intake);
         } catch (AlmanacException | MissingObjectException _) {
             return null;

@@ -1,7 +1,10 @@
 package almanac.engine.upload;
 
 import almanac.engine.catalog.Placement;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +25,13 @@ public record UploadOptions(
         boolean allowEmpty,
         boolean allowSchemaChange,
         @Nullable String delimiter,
-        @Nullable String charset) {
+        @Nullable String charset,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CsvLayout layout) {
 
     /** Those of a restore, which brings its own columns and takes no account of earlier edits. */
     public static UploadOptions ofRestore(@Nullable Long base, @Nullable Boolean refuse) {
         return new UploadOptions(
-                null, base, refuse, true, false, true, RowSorter.Duplicates.REFUSE, true, true, null, null);
+                null, base, refuse, true, false, true, RowSorter.Duplicates.REFUSE, true, true, null, null, null);
     }
 
     boolean refuses() {
@@ -38,7 +42,19 @@ public record UploadOptions(
         return base != null || (overwriteEdits != null ? overwriteEdits : settings.overwriteEdits());
     }
 
-    RowSorter.Dialect dialect(boolean gzip) {
-        return new RowSorter.Dialect(gzip, delimiter, charset);
+    RowSorter.Dialect dialectOfFile(Encoding sent) {
+        return dialect(sent, !allowEmpty);
+    }
+
+    RowSorter.Dialect dialectOfPart(Encoding sent) {
+        return dialect(sent, false);
+    }
+
+    private RowSorter.Dialect dialect(Encoding sent, boolean needsRows) {
+        return new RowSorter.Dialect(
+                charset == null ? sent : new Encoding(sent.compression(), charset),
+                delimiter,
+                layout == null ? CsvLayout.UNSTATED : layout,
+                needsRows);
     }
 }

@@ -15,6 +15,7 @@ import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
 import almanac.engine.history.History;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowSorter;
 import almanac.format.FileSet;
@@ -51,11 +52,11 @@ public final class Uploads {
         this.smallFiles = new SmallFiles(node, log, sorter);
     }
 
-    public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, boolean gzip) {
+    public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding) {
         Request request = Request.of(caller, new Replace("replace", options));
         Upload draft = log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
-        try (Intake intake = new Intake(node, sorter, body, options.dialect(gzip), 1)) {
-            Supplier<@Nullable SmallFile> small = () -> gzip ? null : smallFiles.build(draft, body);
+        try (Intake intake = new Intake(node, sorter, body, options.dialectOfFile(encoding), 1)) {
+            Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             Outcome.Ended end = attempt(draft, small, workflow -> {
                 try {
                     return buildAndCommit(workflow, intake);

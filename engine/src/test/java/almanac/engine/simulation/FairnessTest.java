@@ -12,6 +12,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.quota.Limit;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
@@ -148,7 +149,7 @@ class FairnessTest {
             long id = scene.call(engine -> engine.builder().parts().open(TABLE, inParts.caller, inParts.options()))
                     .upload();
             Body part = ((Intent.Replace) inParts.intent).parts().getFirst().body(scene.outside, 0, false);
-            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, false));
+            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, Encoding.PLAIN));
 
             CompletableFuture<byte[]> silence = new CompletableFuture<>();
             List<CompletableFuture<UploadResult>> flood = all(520, _ -> {
@@ -159,7 +160,7 @@ class FairnessTest {
             assertThat(throttled(flood)).isEqualTo(8);
             assertRefused(
                     ErrorCode.TOO_MANY_REQUESTS,
-                    () -> scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, false)));
+                    () -> scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, Encoding.PLAIN)));
             CompletableFuture<UploadResult> accepted = scene.front.serve(engine -> {
                 engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
                 return engine.builder().parts().awaitResult(TABLE, id);
@@ -195,7 +196,7 @@ class FairnessTest {
             long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
                     .upload();
             Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
-            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, false));
+            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, Encoding.PLAIN));
             Runnable commit = () -> scene.call(engine -> {
                 engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
                 return engine.builder().parts().awaitResult(TABLE, id);

@@ -118,7 +118,8 @@ final class FakeSorter implements RowSorter {
                                 .map(line -> parse(line, schema, hash))
                                 .toList(),
                         received.size(),
-                        digest);
+                        digest,
+                        !text().endsWith("\n"));
             });
         }
 
@@ -165,12 +166,14 @@ final class FakeSorter implements RowSorter {
         private final List<Map.Entry<Key, List<String>>> rows;
         private final long bytes;
         private final String digest;
+        private final boolean endsInsideLine;
         private boolean closed;
 
-        Spilled(List<Map.Entry<Key, List<String>>> rows, long bytes, String digest) {
+        Spilled(List<Map.Entry<Key, List<String>>> rows, long bytes, String digest, boolean endsInsideLine) {
             this.rows = rows;
             this.bytes = bytes;
             this.digest = digest;
+            this.endsInsideLine = endsInsideLine;
             openSpills++;
         }
 
@@ -192,6 +195,11 @@ final class FakeSorter implements RowSorter {
         @Override
         public String digest() {
             return digest;
+        }
+
+        @Override
+        public boolean endsInsideLine() {
+            return endsInsideLine;
         }
 
         @Override

@@ -13,6 +13,7 @@ import almanac.engine.TableName;
 import almanac.engine.catalog.Placement;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
 import almanac.engine.serve.Answer;
 import almanac.engine.upload.PartUploads;
@@ -197,14 +198,14 @@ final class Scene {
                     id,
                     1,
                     ((Intent.Replace) ask.intent).parts().getFirst().body(outside, 0, false),
-                    false);
+                    Encoding.PLAIN);
             parts.commit(TABLE, new Caller("", "commit-" + id), id, 1);
             return parts.awaitResult(TABLE, id);
         });
     }
 
     static UploadResult replace(Engine engine, Ask ask, Body body) {
-        return engine.builder().uploads().replace(ask.table(), ask.caller, ask.options(), body, false);
+        return engine.builder().uploads().replace(ask.table(), ask.caller, ask.options(), body, Encoding.PLAIN);
     }
 
     /** The table's export, as sorted lines. */
@@ -298,6 +299,7 @@ final class Scene {
                 RowSorter.Duplicates.REFUSE,
                 false,
                 given.containsKey("allow_schema_change"),
+                null,
                 null,
                 null);
     }

@@ -9,6 +9,7 @@ import almanac.engine.Page;
 import almanac.engine.Role;
 import almanac.engine.commit.Outcome;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.upload.Rebased;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.UploadResult;
@@ -89,7 +90,7 @@ final class Uploader {
                         ask.caller,
                         replace.options(),
                         body(replace.parts().getFirst(), cut),
-                        false);
+                        Encoding.PLAIN);
     }
 
     private Consumer<Client.Reply<UploadResult>> checking(Ask ask) {
@@ -275,8 +276,9 @@ final class Uploader {
         }
 
         private Function<Engine, Long> sending(Csv part, int index) {
-            return engine ->
-                    engine.builder().parts().putPart(ask.table(), id, index + 1, body(part, dice.chance(0.05)), false);
+            return engine -> engine.builder()
+                    .parts()
+                    .putPart(ask.table(), id, index + 1, body(part, dice.chance(0.05)), Encoding.PLAIN);
         }
 
         /** A try that comes late finds the upload closed, however it ended. */

@@ -128,6 +128,7 @@ final class Workload {
                 dice.chance(0.5),
                 dice.chance(0.7),
                 null,
+                null,
                 null);
         List<String> header = namesKey ? dice.shuffled(headerFor(shape)) : headerFor(shape);
         return new Intent.Replace(

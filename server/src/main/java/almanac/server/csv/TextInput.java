@@ -3,6 +3,7 @@ package almanac.server.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter.Dialect;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -21,11 +22,12 @@ public final class TextInput implements AutoCloseable {
     private boolean bodyEnded;
     private boolean ended;
     private boolean skipping;
+    private boolean insideLine;
 
     public TextInput(Dialect dialect, long limitBytes) {
         this.limitBytes = limitBytes;
-        transcoder = new Transcoder(charset(dialect.charset()));
-        gunzip = dialect.gzip() ? new Gunzip() : null;
+        transcoder = new Transcoder(charset(dialect.encoding().charset()));
+        gunzip = dialect.encoding().compression() == Encoding.Compression.GZIP ? new Gunzip() : null;
     }
 
     /** Hands in the body's next piece, after {@link #poll} asked for one. An empty piece ends the body. */
@@ -60,7 +62,16 @@ public final class TextInput implements AutoCloseable {
                     "The file is over the limit of " + (limitBytes >> 30) + " GiB, unzipped. Split the table.");
         }
         digest.putBytes(next.array(), next.from(), next.length());
-        return skipping ? Slice.EMPTY : transcoder.convert(next, ended);
+        Slice text = skipping ? Slice.EMPTY : transcoder.convert(next, ended);
+        if (text.length() > 0) {
+            insideLine = !RecordCutter.isLineBreak(text.array()[text.to() - 1]);
+        }
+        return text;
+    }
+
+    /** Whether the text so far stops without a line break. */
+    public boolean endsInsideLine() {
+        return insideLine;
     }
 
     /** From here on only counts and digests the bytes. */

@@ -11,10 +11,10 @@ import almanac.engine.Ids;
 import almanac.engine.Limits;
 import almanac.engine.TableName;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
 import almanac.engine.upload.UploadOptions;
 import almanac.engine.upload.UploadResult;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
@@ -38,7 +38,14 @@ final class UploadRoutes {
         "allow_empty",
         "allow_schema_change",
         "delimiter",
-        "charset"
+        "charset",
+        "columns",
+        "skip_lines",
+        "comment",
+        "escape",
+        "quote",
+        "trim",
+        "report_lines"
     };
 
     private final Engine engine;
@@ -71,11 +78,11 @@ final class UploadRoutes {
         TableName table = exchange.table();
         Caller caller = exchange.caller();
         UploadOptions options = options(exchange.options());
-        boolean gzip = exchange.isGzip();
-        Body body = csv(exchange);
+        Encoding encoding = CsvRequest.encoding(exchange);
+        Body body = CsvRequest.body(exchange);
         return result(exchange, () -> {
             engine.tenants().require(table.tenant());
-            return builder().uploads().replace(table, caller, options, body, gzip);
+            return builder().uploads().replace(table, caller, options, body, encoding);
         });
     }
 
@@ -95,10 +102,10 @@ final class UploadRoutes {
         TableName table = exchange.table();
         long upload = id(exchange);
         int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
-        boolean gzip = exchange.isGzip();
-        Body body = csv(exchange);
+        Encoding encoding = CsvRequest.encoding(exchange);
+        Body body = CsvRequest.body(exchange);
         return exchange.run(
-                () -> builder().parts().putPart(table, upload, part, body, gzip),
+                () -> builder().parts().putPart(table, upload, part, body, encoding),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
     }
 
@@ -167,16 +174,6 @@ final class UploadRoutes {
         return exchange.run(upload, result -> Reply.json(UploadReplies.result(result)));
     }
 
-    /** A form's boundary lines would otherwise be read as the file's header and rows. */
-    private static Body csv(Exchange exchange) {
-        String type = requireNonNullElse(exchange.request.getHeader(HttpHeaders.CONTENT_TYPE), "");
-        if (type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
-            throw ErrorCode.INVALID_REQUEST.because(
-                    "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
-        }
-        return new StreamedBody(exchange);
-    }
-
     private static long id(Exchange exchange) {
         return Ids.parse(exchange.path("{upload}"));
     }
@@ -194,7 +191,8 @@ final class UploadRoutes {
                 given.flag("allow_empty", false),
                 given.flag("allow_schema_change", false),
                 given.text("delimiter"),
-                given.text("charset"));
+                given.text("charset"),
+                CsvRequest.layout(given));
     }
 
     private static @Nullable Long base(Fields given) {

@@ -241,7 +241,7 @@ final class CsvSource implements RowSorter.Source {
             cutter.add(text);
             if (last || cutter.overflowed()) {
                 parse(cutter.takeAll());
-                pipeline.finish(input.bytes(), input.digest());
+                pipeline.finish(input.bytes(), input.digest(), input.endsInsideLine());
                 return false;
             }
             parse(cutter.readyBytes() >= memory.gatherBytes() ? cutter.take() : List.of());

@@ -70,9 +70,9 @@ final class RunPipeline {
         });
     }
 
-    void finish(long bytes, String digest) {
-        shelved.thenAccept(totals ->
-                result.complete(new SpilledRows(shelf, hash, totals.rows(), totals.recordBytes(), bytes, digest)));
+    void finish(long bytes, String digest, boolean endsInsideLine) {
+        shelved.thenAccept(totals -> result.complete(
+                new SpilledRows(shelf, hash, totals.rows(), totals.recordBytes(), bytes, digest, endsInsideLine)));
     }
 
     /** Fails after the chunks so far, unless one of them has an error of its own. */

@@ -4,6 +4,7 @@ import static almanac.server.sort.Uploads.GZIP;
 import static almanac.server.sort.Uploads.HASH;
 import static almanac.server.sort.Uploads.PLAIN;
 import static almanac.server.sort.Uploads.body;
+import static almanac.server.sort.Uploads.dialect;
 import static almanac.server.sort.Uploads.gzip;
 import static almanac.server.sort.Uploads.refusal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -90,30 +91,30 @@ class CsvFilesTest {
     @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
     void aByteOrderMarkOrTheOptionNamesTheCharset(String name) {
         Charset charset = Charset.forName(name);
-        assertReads(("\uFEFF" + CLEAN).getBytes(charset), new Dialect(false, null, "windows-1252"), TABLE);
-        assertReads(gzip(CLEAN.getBytes(charset)), new Dialect(true, null, name), TABLE);
+        assertReads(("\uFEFF" + CLEAN).getBytes(charset), dialect(false, null, "windows-1252"), TABLE);
+        assertReads(gzip(CLEAN.getBytes(charset)), dialect(true, null, name), TABLE);
     }
 
     @Test
     void optionsSettleAnAmbiguousFile() {
         assertReads(
                 "sku;price, net\né;1,5\n".getBytes(ISO_8859_1),
-                new Dialect(false, "semicolon", "latin1"),
+                dialect(false, "semicolon", "latin1"),
                 new Table(List.of("sku", "price, net"), Map.of("é", List.of("1,5"))));
         assertReads(
                 "path\na|b\nc|d\n".getBytes(UTF_8),
-                new Dialect(false, ",", null),
+                dialect(false, ",", null),
                 new Table(List.of("path"), Map.of("a|b", List.of(), "c|d", List.of())));
     }
 
     @Test
     void badOptionsAreRefused() {
         for (Dialect dialect : List.of(
-                new Dialect(false, "\"", null),
-                new Dialect(false, "", null),
-                new Dialect(false, "ab", null),
-                new Dialect(false, null, "klingon"),
-                new Dialect(false, null, ""))) {
+                dialect(false, "\"", null),
+                dialect(false, "", null),
+                dialect(false, "ab", null),
+                dialect(false, null, "klingon"),
+                dialect(false, null, ""))) {
             assertThat(refusal(() -> read(body(CLEAN), dialect)).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
         }
     }
@@ -245,6 +246,19 @@ class CsvFilesTest {
         assertThat(skip(body(gzip(file), () -> 5), GZIP)).isEqualTo(spill.digest());
         file[file.length - 1] = '"';
         assertThat(skip(body(file, () -> 1000), PLAIN)).isNotEqualTo(spill.digest());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+    void aSpillTellsWhetherItsFileStopsInsideALine(String charset) {
+        Map.of("k,v\na,1", true, "k,v", true, "k,v\na,1\n", false, "k,v\ra,1\r", false)
+                .forEach((file, inside) -> {
+                    Body body = body(gzip(file.getBytes(Charset.forName(charset))), () -> 3);
+                    assertThat(Uploads.spill(sorter, body, dialect(true, null, charset), 1)
+                                    .endsInsideLine())
+                            .as(file)
+                            .isEqualTo(inside);
+                });
     }
 
     private String skip(Body body, Dialect dialect) {

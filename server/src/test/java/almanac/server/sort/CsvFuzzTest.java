@@ -1,6 +1,7 @@
 package almanac.server.sort;
 
 import static almanac.server.sort.Uploads.PLAIN;
+import static almanac.server.sort.Uploads.dialect;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,9 +101,9 @@ class CsvFuzzTest {
     void anyBytesGiveOneOutcomeHoweverTheyAreCut() {
         for (int seed = 0; seed < 3000; seed++) {
             Random random = new Random(seed);
-            Dialect dialect = new Dialect(seed % 3 == 0, null, seed % 7 == 0 ? "utf-16le" : null);
+            Dialect dialect = dialect(seed % 3 == 0, null, seed % 7 == 0 ? "utf-16le" : null);
             byte[] text = text(random, 25).getBytes(seed % 7 == 0 ? UTF_16LE : UTF_8);
-            byte[] file = dialect.gzip() ? Uploads.gzip(text) : text;
+            byte[] file = seed % 3 == 0 ? Uploads.gzip(text) : text;
             if (file.length > 0 && random.nextBoolean()) {
                 file[random.nextInt(file.length)] = (byte) random.nextInt();
             }

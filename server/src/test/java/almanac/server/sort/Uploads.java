@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.port.Body;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
 import almanac.engine.port.RowSorter.Dialect;
 import almanac.engine.port.RowSorter.Duplicates;
@@ -29,17 +31,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 
 /** Drives a sorter as a builder does, and reads its files back. */
 final class Uploads {
-    static final Dialect PLAIN = new Dialect(false, null, null);
-    static final Dialect GZIP = new Dialect(true, null, null);
+    static final Dialect PLAIN = dialect(false, null, null);
+    static final Dialect GZIP = dialect(true, null, null);
     static final KeyHash HASH = new KeyHash(42);
 
     /** The first column is the key. */
     record Table(List<String> columns, Map<String, List<String>> rows) {}
 
     private Uploads() {}
+
+    static Dialect dialect(boolean gzip, @Nullable String delimiter, @Nullable String charset) {
+        Encoding encoding = new Encoding(gzip ? Encoding.Compression.GZIP : Encoding.Compression.NONE, charset);
+        return new Dialect(encoding, delimiter, CsvLayout.UNSTATED, false);
+    }
 
     static Body body(byte[] file, IntSupplier pieceBytes) {
         ByteBuffer rest = ByteBuffer.wrap(file);

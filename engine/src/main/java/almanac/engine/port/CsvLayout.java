@@ -1,0 +1,28 @@
+package almanac.engine.port;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a file departs from RFC 4180 with its header on top, as the client said. A null leaves it to the file, which is
+ * refused if it is in doubt.
+ *
+ * @param columns the names for a file that has no header, as one line of CSV
+ * @param skipLines how many lines are above the header
+ * @param comment what a comment line starts with
+ * @param backslashes whether a backslash escapes the next character
+ * @param quotes whether quotes enclose cells, rather than being text
+ * @param trim whether spaces around cells are padding
+ * @param skipReportLines whether a repeated header, an underline and a count of rows are left out, or are rows
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record CsvLayout(
+        @Nullable String columns,
+        @Nullable Long skipLines,
+        @Nullable String comment,
+        @Nullable Boolean backslashes,
+        @Nullable Boolean quotes,
+        @Nullable Boolean trim,
+        @Nullable Boolean skipReportLines) {
+    public static final CsvLayout UNSTATED = new CsvLayout(null, null, null, null, null, null, null);
+}

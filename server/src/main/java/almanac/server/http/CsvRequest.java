@@ -1,0 +1,75 @@
+package almanac.server.http;
+
+import static java.util.Objects.requireNonNullElse;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
+import almanac.engine.port.Body;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.Encoding;
+import io.netty.handler.codec.http.HttpUtil;
+import io.vertx.core.http.HttpHeaders;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What a request's headers and options say about the file in its body. */
+final class CsvRequest {
+    private CsvRequest() {}
+
+    /** A form's boundary lines would otherwise be read as the file's header and rows. */
+    static Body body(Exchange exchange) {
+        if (header(exchange, HttpHeaders.CONTENT_TYPE).startsWith("multipart/")) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
+        }
+        return new StreamedBody(exchange);
+    }
+
+    static Encoding encoding(Exchange exchange) {
+        return new Encoding(compression(exchange), charset(exchange));
+    }
+
+    static Encoding.Compression compression(Exchange exchange) {
+        String name = header(exchange, HttpHeaders.CONTENT_ENCODING);
+        return switch (name) {
+            case "", "identity" -> Encoding.Compression.NONE;
+            case "gzip", "x-gzip" -> Encoding.Compression.GZIP;
+            case "zstd" -> Encoding.Compression.ZSTD;
+            default ->
+                throw ErrorCode.INVALID_REQUEST.because(
+                        "The Content-Encoding " + Problem.quote(name) + " is not supported. Use gzip, zstd or none.");
+        };
+    }
+
+    /** Null if none of these options is given, which leaves such a request's fingerprint free of them. */
+    static @Nullable CsvLayout layout(Fields given) {
+        CsvLayout layout = new CsvLayout(
+                given.text("columns"),
+                given.number("skip_lines"),
+                given.text("comment"),
+                choice(given, "escape", "backslash", "none"),
+                choice(given, "quote", "double", "none"),
+                given.flag("trim"),
+                choice(given, "report_lines", "skip", "keep"));
+        return layout.equals(CsvLayout.UNSTATED) ? null : layout;
+    }
+
+    private static @Nullable Boolean choice(Fields given, String name, String yes, String no) {
+        String chosen = given.oneOf(name, yes, no);
+        return chosen == null ? null : chosen.equals(yes);
+    }
+
+    /** UTF-8 is the default, and covers ASCII. {@code file --mime} calls any compressed file binary. */
+    private static @Nullable String charset(Exchange exchange) {
+        CharSequence rest = HttpUtil.getCharsetAsSequence(header(exchange, HttpHeaders.CONTENT_TYPE));
+        String name = rest == null ? "" : rest.toString().replaceAll(";.*|[\"\\s]", "");
+        return switch (name) {
+            case "", "utf-8", "us-ascii", "binary" -> null;
+            default -> name;
+        };
+    }
+
+    private static String header(Exchange exchange, CharSequence name) {
+        return requireNonNullElse(exchange.request.getHeader(name), "").toLowerCase(Locale.ROOT);
+    }
+}
