@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hasn't caught up. See waiting_for and note in `almanac status`."
 
+      - alert: AlmanacBackgroundWorkFailing
+        expr: almanac_background_failing > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Work on {{ $labels.instance }} keeps failing. See background.troubles in `almanac status`."
+
       - alert: AlmanacCopiesStale
         expr: almanac_serve_lag_ms > 5000
         for: 1m

@@ -1,5 +1,6 @@
 package almanac.engine.port;
 
+import almanac.engine.task.Troubles;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -31,6 +32,9 @@ public interface Scheduler {
 
     /** Starts a task that nobody waits for, and logs its failure. */
     void start(String name, Runnable task);
+
+    /** Where work that nobody waits for reports its failures. Any thread. */
+    Troubles troubles();
 
     default void sleep(long millis) {
         await(timer(millis));

@@ -20,12 +20,12 @@ public final class Tasks {
     /** Does the work for each index below {@code count}, some at a time. After a failure it drains, then throws it. */
     public static void forEach(Scheduler scheduler, int count, int parallelism, IntConsumer work) {
         int[] next = {0};
-        List<RuntimeException> failures = new ArrayList<>();
+        List<Throwable> failures = new ArrayList<>();
         Supplier<Boolean> worker = () -> {
             while (next[0] < count && failures.isEmpty()) {
                 try {
                     work.accept(next[0]++);
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | Error e) {
                     failures.add(e);
                 }
             }
@@ -38,28 +38,34 @@ public final class Tasks {
         var _ = worker.get();
         others.forEach(scheduler::await);
         if (!failures.isEmpty()) {
-            throw failures.getFirst();
+            if (failures.getFirst() instanceof Error error) {
+                throw error;
+            }
+            throw (RuntimeException) failures.getFirst();
         }
     }
 
-    /** Runs a step again and again with a pause between. A failed step is tried again like any other. */
+    /** Runs a step again and again with a pause between. A failed step is a {@link Troubles trouble}. */
     public static void repeat(Scheduler scheduler, String name, long pauseMillis, Runnable step) {
         scheduler.start(name, () -> {
             while (true) {
-                attempt(name, step);
+                scheduler.troubles().attempt(name, step);
                 scheduler.sleep(pauseMillis);
             }
         });
     }
 
-    /** Runs a step that may be put off, and returns whether it succeeded. Only a bug is worth a warning. */
+    /**
+     * Runs a step that the caller can do without, and returns whether it succeeded. Only a bug is worth a warning. Work
+     * that is tried until it succeeds goes through {@link Troubles#attempt}.
+     */
     public static boolean attempt(String name, Runnable step) {
         try {
             step.run();
             return true;
         } catch (AlmanacException | MissingObjectException e) {
             LOG.debug("{} was put off: {}", name, e.getMessage());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             LOG.warn("{} failed", name, e);
         }
         return false;

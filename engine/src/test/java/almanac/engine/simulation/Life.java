@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Troubles;
 import almanac.format.CorruptFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,6 +23,7 @@ final class Life implements Scheduler {
     long jitterMicros;
 
     long wallOffsetMillis = 1_800_000_000_000L;
+    private final Troubles troubles = new Troubles(this::monotonicMillis);
     private final long monotonicOffsetMillis;
     private long pausedUntilMicros;
 
@@ -102,6 +104,11 @@ final class Life implements Scheduler {
     @Override
     public long wallMillis() {
         return world.nowMillis() + wallOffsetMillis;
+    }
+
+    @Override
+    public Troubles troubles() {
+        return troubles;
     }
 
     @Override

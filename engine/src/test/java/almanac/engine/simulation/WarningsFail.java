@@ -11,7 +11,7 @@ import org.slf4j.helpers.NOPMDCAdapter;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** The engine warns only of bugs and damage, so any other warning fails the simulation. Its other messages go into the trace. */
+/** The engine warns only of bugs, damage and lasting trouble, so any other warning fails the simulation. Its other messages go into the trace. */
 public final class WarningsFail implements SLF4JServiceProvider {
     @Override
     public ILoggerFactory getLoggerFactory() {
@@ -36,6 +36,11 @@ public final class WarningsFail implements SLF4JServiceProvider {
     @Override
     public void initialize() {}
 
+    /** A bug that a test has put in on purpose. */
+    static final class Planted extends Error {
+        private static final long serialVersionUID = 1L;
+    }
+
     private static final class Log extends LegacyAbstractLogger {
         private static final long serialVersionUID = 1L;
 
@@ -46,7 +51,9 @@ public final class WarningsFail implements SLF4JServiceProvider {
                 return;
             }
             String message = MessageFormatter.basicArrayFormat(pattern, arguments);
-            boolean expected = World.current().hasDamage && pattern.contains("damaged");
+            boolean expected = pattern.contains("keeps failing")
+                    || (World.current().hasDamage && pattern.contains("damaged"))
+                    || cause instanceof Planted;
             if (level.toInt() >= Level.WARN.toInt() && !expected) {
                 World.current().fail(new AssertionError(message + ": " + cause, cause));
             } else {

@@ -10,6 +10,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.commit.Committer;
 import almanac.engine.serve.Copies;
+import almanac.engine.task.Troubles;
 import almanac.engine.upload.Upload;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
@@ -25,12 +26,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one node says of itself, and what any node gathers from them all. */
 final class NodeStatus {
     private static final long ASK_MILLIS = 1000;
     private static final int LAGGING_SHOWN = 20;
+    private static final int TROUBLES_SHOWN = 20;
 
     record Ask() implements Call<Report> {
         @Override
@@ -74,6 +77,7 @@ final class NodeStatus {
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("config", config());
+        details.put("background", background(engine.node().scheduler().troubles()));
         if (pointer != null) {
             details.put("pointer", pointer.status());
         }
@@ -221,6 +225,33 @@ final class NodeStatus {
         status.put("state", upload.progress().state().name().toLowerCase(Locale.ROOT));
         status.put("builder", upload.progress().builder());
         status.put("base", upload.base());
+        return status;
+    }
+
+    private static Map<String, Object> background(Troubles troubles) {
+        List<Troubles.Trouble> lasting = troubles.lasting();
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("failing", lasting.size());
+        status.put("failures", troubles.failures());
+        // The first of each work come first, so that one with many subjects hides no other.
+        Set<String> works = new HashSet<>();
+        status.put(
+                "troubles",
+                Stream.concat(lasting.stream().filter(trouble -> works.add(trouble.work())), lasting.stream())
+                        .distinct()
+                        .limit(TROUBLES_SHOWN)
+                        .map(NodeStatus::describe)
+                        .toList());
+        return status;
+    }
+
+    private static Map<String, Object> describe(Troubles.Trouble trouble) {
+        Map<String, Object> status = new LinkedHashMap<>();
+        status.put("work", trouble.work());
+        status.put("subject", trouble.subject());
+        status.put("failures", trouble.failures());
+        status.put("seconds", trouble.seconds());
+        status.put("error", trouble.error());
         return status;
     }
 

@@ -62,6 +62,7 @@ public final class RunningNode implements AutoCloseable {
     private void wire(ClusterConfig cluster, NodeConfig self) throws IOException {
         int cores = Runtime.getRuntime().availableProcessors();
         Path folder = cluster.folderOf(self);
+        TaskScheduler scheduler = new TaskScheduler(Math.clamp(cores / 2, 2, 16));
         PeerNetwork network = PeerNetwork.of(cluster, self);
         PointerService pointerService =
                 self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network)) : null;
@@ -70,14 +71,7 @@ public final class RunningNode implements AutoCloseable {
         CompressingStore store = ObjectStores.open(cluster, network);
         HttpPeers peers = new HttpPeers(cluster, network, PeerNetwork.eventLoops(1));
         RemotePointerStore pointers = new RemotePointerStore(cluster, network);
-        Node shared = Node.of(
-                self.id(),
-                Roster.members(cluster),
-                settings(cluster),
-                new TaskScheduler(Math.clamp(cores / 2, 2, 16)),
-                store,
-                pointers,
-                peers);
+        Node shared = Node.of(self.id(), Roster.members(cluster), settings(cluster), scheduler, store, pointers, peers);
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
                 .count();

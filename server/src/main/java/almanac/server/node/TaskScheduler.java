@@ -2,6 +2,7 @@ package almanac.server.node;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Troubles;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -13,20 +14,19 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks as virtual threads under one lock, which a task lets go of only while it waits. Nodes give virtual threads a
  * single carrier, so the lock is never contended and a switch costs no system call.
  */
 public final class TaskScheduler implements Scheduler {
-    private static final Logger LOG = LoggerFactory.getLogger(TaskScheduler.class);
 
     private final ReentrantLock turn = new ReentrantLock();
     private final ScheduledThreadPoolExecutor timers;
     private final ExecutorService workers;
     private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+
+    private final Troubles troubles = new Troubles(this::monotonicMillis);
 
     public TaskScheduler(int workerThreads) {
         timers = new ScheduledThreadPoolExecutor(
@@ -94,6 +94,11 @@ public final class TaskScheduler implements Scheduler {
     }
 
     @Override
+    public Troubles troubles() {
+        return troubles;
+    }
+
+    @Override
     public long random() {
         return random.nextLong();
     }
@@ -104,7 +109,7 @@ public final class TaskScheduler implements Scheduler {
             try {
                 task.run();
             } catch (RuntimeException | Error e) {
-                LOG.error("The task '{}' failed", name, e);
+                troubles.failed(name, "a task", e);
             }
             return true;
         });
