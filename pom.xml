@@ -9,6 +9,7 @@
   <description>A table store for bulk uploads, instant row edits and fast lookup copies.</description>
 
   <modules>
+    <module>reference</module>
     <module>format</module>
     <module>engine</module>
     <module>server</module>

@@ -1,0 +1,136 @@
+package almanac.reference;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key of a table, and the places that its edits hold. Each edit is told the key's row in the last file.
+ *
+ * @param row the table's
+ * @param places by column, or by {@link Place#ROW}
+ * @param editedAt the version of the last edit
+ * @param replacedAt that of the last put, delete or clear
+ * @param emptiedAt that of the last delete or clear, which end all places before them
+ */
+public record Edited(
+        @Nullable Map<String, String> row,
+        Map<String, Place> places,
+        Deletion deletion,
+        long editedAt,
+        long replacedAt,
+        long emptiedAt) {
+    /** A key that follows the file. */
+    public static Edited not(@Nullable Map<String, String> fileRow) {
+        return new Edited(fileRow, Map.of(), Deletion.NONE, 0, 0, 0);
+    }
+
+    /** @param whole has every column of the table */
+    public Edited put(long version, Map<String, String> whole, @Nullable Map<String, String> fileRow) {
+        Map<String, Place> held = written(version, whole, fileRow);
+        held.put(Place.ROW, written(version, Place.ROW, whole, fileRow));
+        return new Edited(whole, held, Deletion.NONE, version, version, emptiedAt);
+    }
+
+    /** The row must be there. */
+    public Edited patch(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {
+        Map<String, String> patched = new TreeMap<>(Objects.requireNonNull(row));
+        patched.putAll(cells);
+        return new Edited(patched, written(version, cells, fileRow), deletion, version, replacedAt, emptiedAt);
+    }
+
+    public Edited delete(long version, @Nullable Map<String, String> fileRow) {
+        Map<String, Place> held = Map.of(Place.ROW, written(version, Place.ROW, null, fileRow));
+        return new Edited(null, held, deletion.saved(fileRow == null), version, version, version);
+    }
+
+    public Edited clear(long version, @Nullable Map<String, String> fileRow) {
+        return new Edited(fileRow, Map.of(), Deletion.NONE, version, version, version);
+    }
+
+    public boolean isHeld() {
+        return !places.isEmpty();
+    }
+
+    public boolean isDeletion() {
+        return isHeld() && row == null;
+    }
+
+    public boolean clashes() {
+        return places.values().stream().anyMatch(Place::clashes);
+    }
+
+    /** Whether it is a deletion that may be gone once its version is older than the history. */
+    public boolean isForgettable() {
+        return isDeletion() && deletion.spent() && !deletion.isPermanent();
+    }
+
+    /** The columns whose cells are held. */
+    public Set<String> columns() {
+        Set<String> columns = new TreeSet<>(places.keySet());
+        columns.remove(Place.ROW);
+        return columns;
+    }
+
+    /** That of the latest edit that still holds a place. */
+    public long version() {
+        return places.values().stream().mapToLong(Place::version).max().orElse(0);
+    }
+
+    /** @param names the new name of each column that gets one */
+    public Edited renamed(Map<String, String> names) {
+        return new Edited(
+                row == null ? null : renamed(row, names),
+                renamed(places, names),
+                deletion,
+                editedAt,
+                replacedAt,
+                emptiedAt);
+    }
+
+    /**
+     * With these places over a file. A held row that the file lacks stays whole, and is empty in columns that are new.
+     *
+     * @param whole where its other cells come from then
+     */
+    Edited over(
+            @Nullable Map<String, String> fileRow,
+            @Nullable Map<String, String> whole,
+            Collection<String> columns,
+            Map<String, Place> held,
+            Deletion remembered) {
+        boolean deleted = held.values().stream().anyMatch(place -> place.has(null));
+        Map<String, String> next = deleted ? null : fileRow;
+        if (!deleted && !held.isEmpty()) {
+            Map<String, String> below = Objects.requireNonNull(fileRow == null ? whole : fileRow);
+            next = new TreeMap<>();
+            for (String column : columns) {
+                Place place = held.get(column);
+                next.put(column, place == null ? below.getOrDefault(column, "") : place.value());
+            }
+        }
+        return new Edited(next, held, deleted ? remembered : Deletion.NONE, editedAt, replacedAt, emptiedAt);
+    }
+
+    private Map<String, Place> written(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {
+        Map<String, Place> held = new TreeMap<>(places);
+        cells.keySet().forEach(column -> held.put(column, written(version, column, cells, fileRow)));
+        return held;
+    }
+
+    private static Place written(
+            long version, String place, @Nullable Map<String, String> row, @Nullable Map<String, String> fileRow) {
+        return Place.written(Place.valueIn(row, place), version, Place.valueIn(fileRow, place));
+    }
+
+    private static <T> Map<String, T> renamed(Map<String, T> byColumn, Map<String, String> names) {
+        Map<String, T> renamed = new HashMap<>();
+        byColumn.forEach((column, value) -> renamed.put(names.getOrDefault(column, column), value));
+        return renamed;
+    }
+}

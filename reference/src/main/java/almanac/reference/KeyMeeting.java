@@ -1,0 +1,149 @@
+package almanac.reference;
+
+import almanac.reference.Incoming.Earlier;
+import almanac.reference.Incoming.Restore;
+import almanac.reference.Incoming.Upload;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The rule, for one key: first the earlier edits meet the file, then those after the base are applied. */
+final class KeyMeeting {
+    final Set<Count> counts = EnumSet.noneOf(Count.class);
+
+    /** Those that the API leaves open. */
+    final Set<Count> openCounts = EnumSet.noneOf(Count.class);
+
+    final Edited result;
+
+    /** An edit that stays has a value in a column that goes. */
+    boolean losesValue;
+
+    /** So has one that a file without its column might be said to settle. */
+    boolean mayLoseValue;
+
+    private final Edited before;
+    private final Incoming incoming;
+    private final @Nullable Map<String, String> fileRow;
+    private final Map<String, Place> earlier = new TreeMap<>();
+    private final Map<String, Place> later = new TreeMap<>();
+    private final Map<String, Place> held = new TreeMap<>();
+    private Deletion deletion;
+
+    KeyMeeting(String key, Edited before, Incoming incoming) {
+        this.before = before;
+        this.incoming = incoming;
+        fileRow = incoming.file().row(key);
+        deletion = before.deletion();
+        before.places().forEach(this::sort);
+        if (before.editedAt() > incoming.base()) {
+            counts.add(Count.REBASED);
+        }
+        result = switch (incoming.way()) {
+            case Upload upload -> upload(upload);
+            case Restore(Map<String, Edited> edits) -> restore(edits.getOrDefault(key, Edited.not(fileRow)));
+        };
+    }
+
+    private void sort(String name, Place place) {
+        boolean isLater = place.version() > incoming.base();
+        if (name.equals(Place.ROW) || incoming.columns().contains(name)) {
+            (isLater ? later : earlier).put(name, place);
+            return;
+        }
+        boolean stays = isLater
+                || incoming.way() instanceof Upload upload
+                        && (upload.earlier() == Earlier.EDIT_WINS || upload.earlier() == Earlier.CLASH_REFUSES);
+        if (stays && !place.has("")) {
+            mayLoseValue = true;
+            losesValue |= place.agreedMillis() == null;
+        } else if (!stays) {
+            openCounts.add(Count.OVERWRITTEN);
+            if (incoming.way() instanceof Upload upload && upload.earlier() == Earlier.FILE_WINS) {
+                openCounts.add(Count.CLASHED);
+            }
+        }
+    }
+
+    private Edited upload(Upload upload) {
+        Map<String, Place> ended = new TreeMap<>();
+        earlier.forEach((name, place) -> {
+            if (upload.earlier() == Earlier.SEEN && place.has(inFile(name))) {
+                held.put(name, place);
+            } else if (upload.earlier() == Earlier.SEEN || upload.earlier() == Earlier.OVERWRITTEN) {
+                ended.put(name, place);
+            } else {
+                meet(name, place, upload);
+            }
+        });
+        if (upload.earlier() == Earlier.FILE_WINS && counts.contains(Count.CLASHED)) {
+            held.forEach((name, place) -> {
+                if (place.clashes() || fileRow == null) {
+                    ended.put(name, place);
+                }
+            });
+            held.keySet().removeAll(ended.keySet());
+        }
+        held.forEach((name, place) -> {
+            if (!place.has(inFile(name))) {
+                counts.add(Count.KEPT);
+            }
+        });
+        later.forEach((name, place) -> held.put(name, place.outrun(inFile(name), upload.nowMillis())));
+        if (before.isDeletion() && fileRow != null) {
+            deletion = deletion.metByKey(later.isEmpty());
+        }
+        Edited after = before.over(fileRow, before.row(), incoming.columns(), held, deletion);
+        countOverwritten(ended, after);
+        return after;
+    }
+
+    private void meet(String name, Place place, Upload upload) {
+        if (place.settles(inFile(name), upload.nowMillis(), upload.settleMillis())) {
+            if (!deletion.isPermanent() && !deletion.ofNothing()) {
+                return;
+            }
+            deletion = deletion.outlived();
+        }
+        Place met = place.meet(inFile(name), upload.nowMillis());
+        held.put(name, met);
+        if (met.clashes()) {
+            counts.add(Count.CLASHED);
+        }
+    }
+
+    private Edited restore(Edited source) {
+        if (before.emptiedAt() <= incoming.base()) {
+            held.putAll(source.places());
+        }
+        if (source.isDeletion() && !later.isEmpty()) {
+            held.clear();
+        }
+        later.forEach((name, place) -> held.put(name, Place.written(place.value(), place.version(), inFile(name))));
+        boolean isLater = before.editedAt() > incoming.base();
+        Edited after = (isLater ? before : source)
+                .over(
+                        fileRow,
+                        source.row() == null || before.emptiedAt() > incoming.base() ? before.row() : source.row(),
+                        incoming.columns(),
+                        held,
+                        isLater ? source.deletion().saved(fileRow == null) : source.deletion());
+        countOverwritten(earlier, after);
+        return after;
+    }
+
+    private void countOverwritten(Map<String, Place> ended, Edited after) {
+        ended.forEach((name, place) -> {
+            if (!Objects.equals(place.value(), Place.valueIn(after.row(), name))) {
+                counts.add(Count.OVERWRITTEN);
+            }
+        });
+    }
+
+    private @Nullable String inFile(String place) {
+        return Place.valueIn(fileRow, place);
+    }
+}
