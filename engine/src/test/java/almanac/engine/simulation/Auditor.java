@@ -63,10 +63,17 @@ final class Auditor {
 
     private final Map<String, Saved> pinned = new TreeMap<>();
 
+    private boolean stopped;
+
     Auditor(Cluster cluster) {
         this.cluster = cluster;
         cluster.pointers.watch(changes -> changes.forEach(this::changed));
         cluster.objects.afterEachDeletion(this::checkNothingOwedIsGone);
+    }
+
+    /** For a script that makes versions jump, as only a recovery does. */
+    void stop() {
+        stopped = true;
     }
 
     Ledger ledger(TableName name) {
@@ -112,6 +119,9 @@ final class Auditor {
     }
 
     private void changed(PointerStore.Change change) {
+        if (stopped) {
+            return;
+        }
         String name = change.key().substring(change.key().indexOf('/') + 1);
         if (change.key().startsWith(Pointer.FAMILY.prefix()) && change.value() == null) {
             Saved last = current.remove(TableName.parse(name));

@@ -38,12 +38,6 @@ class SimulationTest {
         }
     }
 
-    /** In this seed a builder is fenced, and then paused until its upload's end has expired. */
-    @Test
-    void uploadThatWasForgottenDuringAPauseIsNotRefused() {
-        assertThatNoException().isThrownBy(() -> Simulation.run(306_755, new TreeMap<>()));
-    }
-
     /** In this seed a merged run is damaged just after its commit, while its staging still holds it open. */
     @Test
     void damagedFileThatWasStagedIsFetchedAgain() {

@@ -1,0 +1,48 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Transaction;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MovingCopiesTest {
+    @Test
+    void onlyCopyStaysOnADrainingNodeUntilItsSuccessorHasCaughtUp() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.call(engine -> engine.tables().configure(TABLE, new Caller("admin", "one copy"), 1, null));
+            scene.cluster.within(
+                    10_000, "one copy is left", () -> holders(scene).size() == 1);
+            Machine draining = scene.cluster.machine(holders(scene).getFirst());
+            scene.replace("", file(20, "2"));
+            scene.awaitCopy(draining);
+            Network.Hold fetches = scene.network.holdRequests(message ->
+                    message.from().startsWith("serve") && message.to().equals(Network.STORE));
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                return catalog.swap(
+                        new Transaction().replace(catalog.read(Draining.FAMILY, draining.id), new Draining(0)));
+            });
+            scene.outside.sleep(10_000);
+            assertThat(holders(scene)).hasSize(2).contains(draining.id);
+            assertThat(Scene.copy(draining, "k0").version()).isEqualTo(2);
+            fetches.release();
+            scene.cluster.within(
+                    20_000, "the copy has moved", () -> !holders(scene).contains(draining.id));
+            assertThat(Scene.copy(scene.cluster.machine(holders(scene).getFirst()), "k0")
+                            .version())
+                    .isEqualTo(2);
+        });
+    }
+
+    private static List<String> holders(Scene scene) {
+        return scene.cluster.pointers.get(Placement.FAMILY, TABLE.toString()).holders();
+    }
+}
