@@ -103,7 +103,7 @@ public final class Almanac {
                         "min_version",
                         seen.atLeast(query.table(), query.minVersion())))
                 .toList();
-        JsonNode json = transport.json(Call.query("/v1/lookup", Map.of("lookups", lookups)));
+        JsonNode json = transport.json(Call.query("/v1/lookup", Map.of("lookups", lookups)), "results");
         List<LookupReply> replies = Json.list(json.required("results"), LookupReply::new);
         for (int i = 0; i < replies.size(); i++) {
             if (replies.get(i).error().isEmpty()) {
@@ -115,19 +115,19 @@ public final class Almanac {
 
     /** Makes the tenant unless it exists. Needs the admin token. */
     public JsonNode createTenant(String tenant) {
-        return transport.json(Call.write("PUT", Call.tenantPath(tenant)));
+        return transport.json(Call.write("PUT", Call.tenantPath(tenant)), "tenant");
     }
 
     /** A tenant's limits, and what it uses. */
     public JsonNode limits(String tenant) {
-        return transport.json(Call.get(Call.tenantPath(tenant)));
+        return transport.json(Call.get(Call.tenantPath(tenant)), "tenant");
     }
 
     /** Each value is a number, or "default" for the cluster's. Needs the admin token. */
     public JsonNode setLimits(String tenant, Map<String, ?> changes) {
         // Sent to one node at a time, so that no second attempt lands after a later change.
         return transport.json(
-                Call.write("PATCH", Call.tenantPath(tenant)).json(changes).lengthy());
+                Call.write("PATCH", Call.tenantPath(tenant)).json(changes).lengthy(), "tenant");
     }
 
     public Token createToken(String tenant, Token.Access access) {
@@ -141,33 +141,33 @@ public final class Almanac {
 
     private Token createTokenAt(String scope, Token.Access access) {
         Map<String, String> body = Map.of("access", access.name().toLowerCase(Locale.ROOT));
-        return new Token(transport.json(Call.write("POST", scope + "/tokens").json(body)));
+        return new Token(transport.json(Call.write("POST", scope + "/tokens").json(body), "token"));
     }
 
     public JsonNode revokeToken(String tenant, String id) {
-        return transport.json(Call.write("DELETE", Call.tenantPath(tenant) + "/tokens/" + Call.escape(id)));
+        return transport.json(Call.write("DELETE", Call.tenantPath(tenant) + "/tokens/" + Call.escape(id)), "revoked");
     }
 
     public JsonNode revokeReadAllToken(String id) {
-        return transport.json(Call.write("DELETE", "/v1/tokens/" + Call.escape(id)));
+        return transport.json(Call.write("DELETE", "/v1/tokens/" + Call.escape(id)), "revoked");
     }
 
     /** The copies of every table that the token may read. */
     public Placement placement() {
-        return new Placement(transport.json(Call.get("/v1/placement")));
+        return new Placement(transport.json(Call.get("/v1/placement"), "nodes"));
     }
 
     public Placement placement(TableName table) {
-        return new Placement(transport.json(Call.get("/v1/placement").option("table", table)));
+        return new Placement(transport.json(Call.get("/v1/placement").option("table", table), "nodes"));
     }
 
     /** Only the tables whose nodes have changed after an earlier reply's {@code revision}, or with 0 all. */
     Placement placementSince(long revision) {
-        return new Placement(transport.json(Call.get("/v1/placement").option("since", revision)));
+        return new Placement(transport.json(Call.get("/v1/placement").option("since", revision), "nodes"));
     }
 
     /** Nodes, disks, lag and running workflows. Needs the admin token. */
     public JsonNode status() {
-        return transport.json(Call.get("/v1/status").lengthy());
+        return transport.json(Call.get("/v1/status").lengthy(), "nodes");
     }
 }

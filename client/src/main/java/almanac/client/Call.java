@@ -21,6 +21,7 @@ final class Call {
     private final Map<String, String> headers = new HashMap<>();
     private BodyPublisher body = BodyPublishers.noBody();
     private @Nullable TableName edited;
+    private @Nullable String expected;
     private boolean lengthy;
     private boolean streamed;
 
@@ -44,7 +45,8 @@ final class Call {
 
     /** Percent-encodes text for a path or a query. Dots too, so that {@code ..} stays a name. */
     static String escape(String text) {
-        String escaped = URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+        String escaped =
+                URLEncoder.encode(ExactText.whole(text), StandardCharsets.UTF_8).replace("+", "%20");
         return text.equals(".") || text.equals("..") ? escaped.replace(".", "%2E") : escaped;
     }
 
@@ -67,7 +69,7 @@ final class Call {
     }
 
     Call header(String name, String value) {
-        headers.put(name, value);
+        headers.put(name, ExactText.header(name, value));
         return this;
     }
 
@@ -80,6 +82,12 @@ final class Call {
     Call body(String contentType, BodyPublisher bytes) {
         body = bytes;
         return header("Content-Type", contentType);
+    }
+
+    /** Names a field that the reply has if it is Almanac's, and not that of something on the way. */
+    Call expecting(String field) {
+        expected = field;
+        return this;
     }
 
     /** Marks a call that may rightly take minutes, so that silence alone is no reason to send it again. */
@@ -103,6 +111,17 @@ final class Call {
     @Nullable
     TableName edited() {
         return edited;
+    }
+
+    @Nullable
+    String expected() {
+        return expected;
+    }
+
+    /** Null unless the call sends a file. */
+    @Nullable
+    Payload payload() {
+        return body instanceof Payload file ? file : null;
     }
 
     boolean isLengthy() {

@@ -1,50 +1,91 @@
 package almanac.client;
 
 import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpRequest.BodyPublisher;
-import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
-/** The bytes of a CSV file. Every retry reads them again from the start, and must find them the same. */
+/**
+ * The bytes of a CSV file. Every retry reads them again from the start. If they change during a call, it fails with
+ * {@code file_changed}, and never commits a part or a mixture. All but streams carry a checksum, which the cluster checks.
+ */
 public final class Csv {
-    private final BodyPublisher bytes;
-    private final boolean gzipped;
+    private interface Origin {
+        Content forCall() throws IOException;
+    }
 
-    private Csv(BodyPublisher bytes, boolean gzipped) {
-        this.bytes = bytes;
+    private final Origin origin;
+    private final boolean gzipped;
+    private final LongConsumer progress;
+
+    private Csv(Origin origin, boolean gzipped, LongConsumer progress) {
+        this.origin = origin;
         this.gzipped = gzipped;
+        this.progress = progress;
     }
 
     public static Csv of(String text) {
-        return of(BodyPublishers.ofString(text));
+        return of(ExactText.utf8(text));
     }
 
     public static Csv of(byte[] bytes) {
-        return of(BodyPublishers.ofByteArray(bytes));
+        return of(List.of(ByteBuffer.wrap(bytes)));
     }
 
+    /** What remains in each buffer, in order. The bytes are not copied, and the buffers' positions don't move. */
+    public static Csv of(List<ByteBuffer> buffers) {
+        Content content = new MemoryContent(buffers);
+        return from(() -> content);
+    }
+
+    /** The file as it is when a call begins. */
     public static Csv of(Path file) throws FileNotFoundException {
-        return of(BodyPublishers.ofFile(file));
+        if (!Files.isRegularFile(file)) {
+            throw new FileNotFoundException(file + " is not a regular file. For a pipe, pass an opener of streams.");
+        }
+        return from(() -> new FileContent(file));
     }
 
-    /** @param opener gives a new stream for each attempt */
+    /** @param opener gives a new stream of the same bytes for each attempt */
     public static Csv of(Supplier<? extends InputStream> opener) {
-        return of(BodyPublishers.ofInputStream(() -> new FailsForGood(opener.get())));
+        return from(new StreamContent(opener)::forNextCall);
     }
 
-    private static Csv of(BodyPublisher bytes) {
-        return new Csv(bytes, false);
+    private static Csv from(Origin origin) {
+        return new Csv(origin, false, sent -> {});
     }
 
     /** Declares that the bytes are gzip-compressed already. */
     public Csv gzipped() {
-        return new Csv(bytes, true);
+        return new Csv(origin, true, progress);
+    }
+
+    /** @param sentBytes is told, on another thread, how far the current attempt has come */
+    public Csv reportingTo(LongConsumer sentBytes) {
+        return new Csv(origin, gzipped, sentBytes);
     }
 
     Call applyTo(Call call) {
-        call.body("text/csv", bytes).lengthy();
+        Content content;
+        try {
+            content = origin.forCall();
+        } catch (IOException failure) {
+            throw new RefusedException(Payload.problemOf(failure));
+        }
+        content.crc32c().ifPresent(crc -> call.header("Content-Digest", digest(crc)));
+        call.body("text/csv", new Payload(content, progress)).lengthy();
         return gzipped ? call.header("Content-Encoding", "gzip") : call;
+    }
+
+    /** As RFC 9530 writes it. */
+    private static String digest(int crc32c) {
+        byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(crc32c).array();
+        return "crc32c=:" + Base64.getEncoder().encodeToString(bytes) + ":";
     }
 }

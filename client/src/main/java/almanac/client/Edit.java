@@ -23,6 +23,11 @@ public final class Edit {
         return new Edit(Map.of("op", "delete", "key", key));
     }
 
+    /** Ends the key's edits, so that its row follows the last file again. */
+    public static Edit clear(String key) {
+        return new Edit(Map.of("op", "clear", "key", key));
+    }
+
     Map<String, Object> fields() {
         return fields;
     }

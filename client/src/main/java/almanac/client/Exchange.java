@@ -6,6 +6,7 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,7 +39,7 @@ final class Exchange {
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long nextAttemptNanos = System.nanoTime();
     private int copiesBehind;
-    private int certificatesRejected;
+    private int deadEnds;
     private boolean mayHaveLanded;
     private Problem last = Problem.noReply("No node answered in time. Check that the cluster is up.");
 
@@ -66,6 +67,7 @@ final class Exchange {
             throw giveUp();
         } finally {
             open.forEach(attempt -> attempt.reply().cancel(true));
+            Optional.ofNullable(call.payload()).ifPresent(Payload::close);
         }
     }
 
@@ -137,8 +139,9 @@ final class Exchange {
             response = attempt.reply().join().body();
         } catch (CompletionException failure) {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+            failIfFileChanged();
             if (Authorities.rejected(cause)) {
-                passOverUntrusted(attempt.node(), cause);
+                passOver(attempt.node(), untrusted(attempt.node(), cause));
                 return null;
             }
             boolean unsent = cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
@@ -156,6 +159,12 @@ final class Exchange {
         if (response.isSuccess()) {
             return call.isStreamed() ? response.watching(attempt.node(), patienceNanos) : response;
         }
+        failIfFileChanged();
+        if (response.foreign() && !response.isPassing() && (!response.isRefusal() || hasUnsettledAttempt())) {
+            mayHaveLanded = true;
+            passOver(attempt.node(), response.problem());
+            return null;
+        }
         if (response.isRefusal()) {
             throw refusal(response.problem());
         }
@@ -171,25 +180,42 @@ final class Exchange {
         return null;
     }
 
-    /** Time won't mend a certificate, so the call ends once each node has had its chance. */
-    private void passOverUntrusted(HttpNode node, Throwable cause) {
+    private void failIfFileChanged() {
+        Payload file = call.payload();
+        Problem flaw = file == null ? null : file.flaw();
+        if (file != null && flaw != null) {
+            last = flaw;
+            throw file.wasSentWhole() ? giveUp() : new RefusedException(flaw);
+        }
+    }
+
+    private static Problem untrusted(HttpNode node, Throwable cause) {
+        return Problem.noReply(
+                "The certificate of " + node.url() + " is not trusted (" + cause.getMessage()
+                        + "). Trust the cluster's CA, with --ca-file or ClientOptions.withTls, and use a host name that the certificate holds.");
+    }
+
+    /** Time won't mend a certificate or a proxy's page, so the call ends once each node has had its chance. */
+    private void passOver(HttpNode node, Problem problem) {
         node.suspect();
-        retryAfter(
-                Problem.noReply(
-                        "The certificate of " + node.url() + " is not trusted (" + cause.getMessage()
-                                + "). Trust the cluster's CA, with --ca-file or ClientOptions.withTls, and use a host name that the certificate holds."),
-                0);
-        if (++certificatesRejected >= transport.nodeCount()) {
+        retryAfter(problem, 0);
+        if (++deadEnds >= transport.nodeCount()) {
             throw giveUp();
         }
     }
 
-    /** A token is checked before the idempotency key, so its refusal says nothing about an earlier attempt. */
+    /** A token and a checksum are checked before the idempotency key, so their refusal says nothing of an earlier attempt. */
     private AlmanacClientException refusal(Problem problem) {
         last = problem;
-        boolean beforeKey = problem.status() == 401 || problem.status() == 403;
-        boolean otherAttempt = mayHaveLanded || !open.isEmpty();
-        return beforeKey && otherAttempt && call.idempotencyKey() != null ? giveUp() : new RefusedException(problem);
+        boolean beforeKey = problem.status() == 401
+                || problem.status() == 403
+                || problem.code().equals("digest_mismatch");
+        return beforeKey && hasUnsettledAttempt() ? giveUp() : new RefusedException(problem);
+    }
+
+    /** Whether another attempt at this write may have been saved, or may be yet. */
+    private boolean hasUnsettledAttempt() {
+        return call.idempotencyKey() != null && (mayHaveLanded || !open.isEmpty());
     }
 
     private void retryAfter(Problem problem, long leastNanos) {

@@ -20,7 +20,7 @@ final class Json {
     }
 
     static byte[] bytes(Object value) {
-        return MAPPER.writeValueAsBytes(value);
+        return ExactText.utf8(MAPPER.writeValueAsString(value));
     }
 
     static JsonNode tree(Object value) {

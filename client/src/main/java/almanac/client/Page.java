@@ -22,7 +22,7 @@ public final class Page<T> implements Reply {
     static <T> Page<T> read(
             Transport transport, Supplier<Call> list, Paging paging, String field, Function<JsonNode, T> item) {
         JsonNode json = transport.json(
-                list.get().optionIfPositive("limit", paging.limit()).option("cursor", paging.cursor()));
+                list.get().optionIfPositive("limit", paging.limit()).option("cursor", paging.cursor()), field);
         return new Page<>(
                 json,
                 Json.list(json.required(field), item),

@@ -1,7 +1,6 @@
 package almanac.client;
 
 import io.netty.buffer.ByteBuf;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Builds the bytes of one RESP command. */
@@ -27,7 +26,7 @@ final class RespCommand {
 
     /** Returns the word's length in bytes. */
     int add(String word) {
-        byte[] text = word.getBytes(StandardCharsets.UTF_8);
+        byte[] text = ExactText.utf8(word);
         int needed = length + text.length + FRAMING_BYTES;
         if (needed > bytes.length) {
             bytes = Arrays.copyOf(bytes, 2 * needed);

@@ -4,57 +4,74 @@ import java.io.InputStream;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpResponse.ResponseInfo;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
-/** A node's reply: JSON, or for a streamed call that succeeded, the stream. */
-record Response(int status, HttpHeaders headers, JsonNode json, InputStream stream) {
-    static BodyHandler<Response> reader(boolean streamed) {
-        return head -> streamed && head.statusCode() == 200
-                ? BodySubscribers.mapping(
-                        BodySubscribers.ofInputStream(),
-                        stream -> new Response(200, head.headers(), Json.tree(Map.of()), stream))
-                : BodySubscribers.mapping(
-                        BodySubscribers.ofByteArray(),
-                        bytes -> new Response(
-                                head.statusCode(),
-                                head.headers(),
-                                parse(head.statusCode(), bytes),
-                                InputStream.nullInputStream()));
+/**
+ * A node's reply: JSON, or for a streamed call that succeeded, the stream.
+ *
+ * @param foreign whether something other than Almanac made it, such as a proxy. It then tells nothing of the call
+ */
+record Response(int status, HttpHeaders headers, JsonNode json, InputStream stream, boolean foreign) {
+    static BodyHandler<Response> reader(Call call) {
+        return head -> {
+            if (!call.isStreamed() || head.statusCode() != 200) {
+                return BodySubscribers.mapping(BodySubscribers.ofByteArray(), bytes -> parse(call, head, bytes));
+            }
+            return head.headers().firstValue("Almanac-Version").isEmpty()
+                    ? BodySubscribers.replacing(foreign(head))
+                    : BodySubscribers.mapping(
+                            BodySubscribers.ofInputStream(),
+                            stream -> new Response(200, head.headers(), Json.tree(Map.of()), stream, false));
+        };
     }
 
-    private static JsonNode parse(int status, byte[] bytes) {
-        if (status / 100 == 2) {
-            return Json.parse(bytes);
-        }
+    private static Response parse(Call call, ResponseInfo head, byte[] bytes) {
+        JsonNode json;
         try {
-            JsonNode json = Json.parse(bytes);
-            return json.path("error").isObject() ? json : foreign(status);
+            json = Json.parse(bytes);
         } catch (JacksonException notJson) {
-            return foreign(status);
+            return foreign(head);
         }
+        String expected = call.expected();
+        boolean ours = head.statusCode() / 100 == 2
+                ? !call.isStreamed() && json.isObject() && (expected == null || json.has(expected))
+                : json.at("/error/code")
+                        .stringValueOpt()
+                        .filter(code -> code.matches("[a-z_]+"))
+                        .isPresent();
+        return ours
+                ? new Response(head.statusCode(), head.headers(), json, InputStream.nullInputStream(), false)
+                : foreign(head);
     }
 
-    private static JsonNode foreign(int status) {
-        return Problem.of(
-                        status,
-                        "http_" + status,
-                        "Got HTTP " + status + " with no Almanac error in it. Check the URL, and any proxy on the way.")
-                .json();
+    private static Response foreign(ResponseInfo head) {
+        int status = head.statusCode();
+        Problem problem = Problem.of(
+                status,
+                "http_" + status,
+                "Got HTTP " + status + " with a reply that is not Almanac's. Check the URL, and any proxy on the way.");
+        return new Response(status, head.headers(), problem.json(), InputStream.nullInputStream(), true);
     }
 
     Response watching(HttpNode node, long patienceNanos) {
-        return new Response(status, headers, json, new WatchedStream(stream, node, patienceNanos));
+        return new Response(status, headers, json, new WatchedStream(stream, node, patienceNanos), foreign);
     }
 
     boolean isSuccess() {
-        return status / 100 == 2;
+        return status / 100 == 2 && !foreign;
+    }
+
+    /** Whether the same call may well succeed a little later. */
+    boolean isPassing() {
+        return status >= 500 || status == 408 || status == 429;
     }
 
     boolean isRefusal() {
-        return status >= 300 && status < 500 && status != 408 && status != 429;
+        return status >= 300 && !isPassing();
     }
 
     Problem problem() {

@@ -34,16 +34,36 @@ public final class Table {
     }
 
     public TableInfo info() {
-        return new TableInfo(transport.json(Call.get(path)));
+        return new TableInfo(transport.json(Call.get(path), "version"));
     }
 
     public JsonNode setCopies(int copies) {
-        return transport.json(Call.write("PATCH", path).json(Map.of("copies", copies)));
+        return configure(Map.of("copies", copies));
     }
 
     /** Sets the default of {@link UploadOptions#overwriteEdits}. */
     public JsonNode setOverwriteEdits(boolean overwrite) {
-        return transport.json(Call.write("PATCH", path).json(Map.of("overwrite_edits", overwrite)));
+        return configure(Map.of("overwrite_edits", overwrite));
+    }
+
+    /** Sets the default of {@link UploadOptions#onClash}. */
+    public JsonNode setOnClash(OnClash choice) {
+        return configure(Map.of("on_clash", choice.toString()));
+    }
+
+    /** Sets the default of {@link UploadOptions#allowShrink}. */
+    public JsonNode setAllowShrink(boolean allow) {
+        return configure(Map.of("allow_shrink", allow));
+    }
+
+    /** Sets for how long files must agree with an edit before it ends, and its place follows the file again. */
+    public JsonNode setSettleHours(double hours) {
+        return configure(Map.of("settle_hours", hours));
+    }
+
+    /** Changes several settings at once, by their names in the HTTP API, and returns them all. */
+    public JsonNode configure(Map<String, ?> settings) {
+        return transport.json(Call.write("PATCH", path).json(settings), "copies");
     }
 
     public Commit drop() {
@@ -81,6 +101,26 @@ public final class Table {
         return commit(options.applyTo(editCall("DELETE", rowPath(key))));
     }
 
+    /** Ends the key's edits, so that its row follows the last file again. */
+    public Commit clear(String key) {
+        return edit(List.of(Edit.clear(key)));
+    }
+
+    /** Every row in which edits are held, in no useful order. */
+    public Page<HeldEdit> heldEdits(Paging paging) {
+        return Page.read(transport, () -> Call.get(path + "/edits").lengthy(), paging, "edits", HeldEdit::new);
+    }
+
+    /** Only the rows in which an edit was kept against a file's new value. */
+    public Page<HeldEdit> clashes(Paging paging) {
+        return Page.read(
+                transport,
+                () -> Call.get(path + "/edits").option("clashes", true).lengthy(),
+                paging,
+                "edits",
+                HeldEdit::new);
+    }
+
     /** Applies all of the edits, in order and in one version, or none. */
     public Commit edit(List<Edit> edits) {
         return edit(edits, WriteOptions.DEFAULT);
@@ -98,12 +138,13 @@ public final class Table {
     }
 
     public UploadResult replace(Csv file, UploadOptions options) {
-        return uploaded(transport.json(file.applyTo(options.applyTo(Call.write("POST", path + "/replace")))));
+        return uploaded(
+                transport.json(file.applyTo(options.applyTo(Call.write("POST", path + "/replace"))), "version"));
     }
 
     /** Opens an upload in parts, and fixes its base. */
     public Upload openUpload(UploadOptions options) {
-        JsonNode opened = transport.json(options.applyTo(Call.write("POST", path + "/uploads")));
+        JsonNode opened = transport.json(options.applyTo(Call.write("POST", path + "/uploads")), "upload");
         return upload(opened.required("upload").asString());
     }
 
@@ -120,8 +161,9 @@ public final class Table {
     /** @param minVersion a version from elsewhere, such as another client's write, that the reply must not be older than */
     public RowReply get(String key, long minVersion) {
         try {
-            Response response = transport.send(
-                    Call.get(rowPath(key)).optionIfPositive("min_version", seen.atLeast(name, minVersion)));
+            Response response = transport.send(Call.get(rowPath(key))
+                    .optionIfPositive("min_version", seen.atLeast(name, minVersion))
+                    .expecting("row"));
             return read(new RowReply(response.json(), response.headers().firstValue("ETag")));
         } catch (RefusedException refused) {
             if (!refused.code().equals("row_not_found")) {
@@ -138,7 +180,7 @@ public final class Table {
 
     public LookupReply lookup(List<String> keys, long minVersion) {
         Map<String, Object> body = Map.of("keys", keys, "min_version", seen.atLeast(name, minVersion));
-        return read(new LookupReply(transport.json(Call.query(path + "/lookup", body))));
+        return read(new LookupReply(transport.json(Call.query(path + "/lookup", body), "version")));
     }
 
     /** Every row, in no useful order, with all pages from one version. */
@@ -203,11 +245,11 @@ public final class Table {
 
     /** The snapshot, its files and the state of each copy. Needs the admin token. */
     public JsonNode inspect() {
-        return transport.json(Call.get(path + "/inspect").lengthy());
+        return transport.json(Call.get(path + "/inspect").lengthy(), "layers");
     }
 
     Commit commit(Call call) {
-        Commit commit = new Commit(transport.json(call));
+        Commit commit = new Commit(transport.json(call, "version"));
         seen.saw(name, commit.version());
         return commit;
     }

@@ -17,6 +17,11 @@ public record TableInfo(JsonNode json) implements Reply {
         return json.required("oldest_version").asLong();
     }
 
+    /** The version of the latest upload, restore or undo. A cluster that doesn't tell counts as giving the latest. */
+    public long replacedAt() {
+        return json.has("replaced_at") ? json.required("replaced_at").asLong() : version();
+    }
+
     public String keyColumn() {
         return json.required("key").asString();
     }

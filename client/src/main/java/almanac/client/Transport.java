@@ -67,12 +67,13 @@ final class Transport {
                         .orElse(null));
     }
 
-    JsonNode json(Call call) {
-        return send(call).json();
+    /** @param field one that Almanac's reply to this call always has */
+    JsonNode json(Call call, String field) {
+        return send(call.expecting(field)).json();
     }
 
     CompletableFuture<HttpResponse<Response>> attempt(Call call, HttpNode node) {
-        return http.sendAsync(call.to(node.url(), token), Response.reader(call.isStreamed()));
+        return http.sendAsync(call.to(node.url(), token), Response.reader(call));
     }
 
     /** An edit goes first to its table's committer, if that is known. After its restart, most of what is known is old. */

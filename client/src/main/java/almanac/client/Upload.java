@@ -26,17 +26,17 @@ public final class Upload {
 
     /** Returns once the part is durable. Numbers count from 1, and each part is a whole CSV file with its header. */
     public JsonNode putPart(int number, Csv part) {
-        return transport.json(part.applyTo(Call.write("PUT", path + "/parts/" + number)));
+        return transport.json(part.applyTo(Call.write("PUT", path + "/parts/" + number)), "part");
     }
 
     /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */
     public UploadResult commit(int parts) {
-        return table.uploaded(transport.json(commitCall(parts).lengthy()));
+        return table.uploaded(transport.json(commitCall(parts).lengthy(), "version"));
     }
 
     /** Returns as soon as the commit is accepted. The upload then ends without the client; see {@link #await}. */
     public void startCommit(int parts) {
-        transport.send(commitCall(parts).option("wait", false));
+        transport.json(commitCall(parts).option("wait", false), "upload");
     }
 
     private Call commitCall(int parts) {
@@ -44,7 +44,7 @@ public final class Upload {
     }
 
     public UploadStatus status() {
-        return new UploadStatus(transport.json(Call.get(path)));
+        return new UploadStatus(transport.json(Call.get(path), "state"));
     }
 
     /**
@@ -69,7 +69,7 @@ public final class Upload {
     }
 
     public JsonNode abort() {
-        return transport.json(Call.write("DELETE", path));
+        return transport.json(Call.write("DELETE", path), "state");
     }
 
     /** The edits that the upload rebased, kept or overwrote. */

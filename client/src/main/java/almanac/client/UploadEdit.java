@@ -6,7 +6,7 @@ import tools.jackson.databind.JsonNode;
 
 /** An edited row that an upload met. */
 public record UploadEdit(JsonNode json) implements Reply {
-    /** Whether the edit was rebased, kept or overwritten. */
+    /** Whether the edit was rebased, kept or overwritten, or clashed. */
     public String kind() {
         return json.required("kind").asString();
     }

@@ -1,5 +1,7 @@
 package almanac.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,10 +22,10 @@ public final class UploadOptions {
         LAST
     }
 
-    private final Map<String, String> query;
+    private final Map<String, List<String>> query;
     private final WriteOptions write;
 
-    private UploadOptions(Map<String, String> query, WriteOptions write) {
+    private UploadOptions(Map<String, List<String>> query, WriteOptions write) {
         this.query = query;
         this.write = write;
     }
@@ -49,6 +51,26 @@ public final class UploadOptions {
     /** Whether the file is the whole truth as of the base, so that it replaces earlier edits. */
     public UploadOptions overwriteEdits(boolean overwrite) {
         return with("overwrite_edits", overwrite);
+    }
+
+    /** Who wins where the file has a new value for a place that an earlier edit holds. The default is the table's. */
+    public UploadOptions onClash(OnClash choice) {
+        return with("on_clash", choice);
+    }
+
+    /** Whether to accept a file that has under half of the previous one's rows, or looks cut. */
+    public UploadOptions allowShrink(boolean allow) {
+        return with("allow_shrink", allow);
+    }
+
+    /** Refuses a file with any other number of rows. */
+    public UploadOptions expectRows(long rows) {
+        return with("expect_rows", rows);
+    }
+
+    /** The table's column takes the name that it has in the file, and keeps its edits. Call it for each such column. */
+    public UploadOptions rename(String column, String newName) {
+        return plus("rename", column + ":" + newName);
     }
 
     /** Whether to only report what would change. */
@@ -83,13 +105,24 @@ public final class UploadOptions {
 
     /** Sets an option by its name in the HTTP API. */
     public UploadOptions with(String option, Object value) {
-        Map<String, String> more = new TreeMap<>(query);
-        more.put(option, value.toString());
+        return withAll(option, List.of(value.toString()));
+    }
+
+    /** Adds a value to an option that may be repeated. */
+    public UploadOptions plus(String option, Object value) {
+        List<String> values = new ArrayList<>(query.getOrDefault(option, List.of()));
+        values.add(value.toString());
+        return withAll(option, values);
+    }
+
+    private UploadOptions withAll(String option, List<String> values) {
+        Map<String, List<String>> more = new TreeMap<>(query);
+        more.put(option, values);
         return new UploadOptions(more, write);
     }
 
     Call applyTo(Call call) {
-        query.forEach(call::option);
+        query.forEach((option, values) -> values.forEach(value -> call.option(option, value)));
         return write.applyTo(call);
     }
 }

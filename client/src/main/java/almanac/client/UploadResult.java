@@ -1,5 +1,6 @@
 package almanac.client;
 
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** What an upload did or, after a dry run, would do. */
@@ -25,6 +26,25 @@ public record UploadResult(JsonNode json) implements Reply {
     /** The file's distinct keys. */
     public long rows() {
         return count("rows");
+    }
+
+    /** The previous file's distinct keys. */
+    public long previousRows() {
+        return count("previous_rows");
+    }
+
+    public String keyColumn() {
+        return json.path("key").asString("");
+    }
+
+    /** The table's columns, the key column too. */
+    public List<String> columns() {
+        return Json.list(json.path("columns"), JsonNode::asString);
+    }
+
+    /** Rows in which the file has a new value for a place that an earlier edit holds, whichever side won. */
+    public long clashes() {
+        return count("clashes");
     }
 
     /** Rows edited after the base, and applied on top of the file. */

@@ -2,7 +2,6 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.client.FakeHttpNode.Answer;
@@ -181,6 +180,37 @@ class RetriesTest {
     }
 
     @Test
+    void proxyThatRefusesARetryLeavesTheOutcomeUnknown() {
+        Answer gateway = new Answer(404, "{\"error\":{\"code\":404,\"message\":\"No route\"}}", Map.of());
+        Table table = answering(PATIENT, new Answer(502, "<html>", Map.of()), gateway);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void anotherNodeSettlesWhatAProxyCouldNot() {
+        Table table = answering(PATIENT, Answer.HANG_UP, new Answer(404, "<html>", Map.of()), SAVED);
+        assertThat(table.delete("a").version()).isEqualTo(7);
+    }
+
+    @Test
+    void proxysOwnSuccessIsNeverTakenForTheClusters() {
+        for (String page : List.of("<html>Sign in</html>", "{'status': 'ok'}", "[]", " ")) {
+            stop();
+            nodes.clear();
+            Table table = answering(PATIENT, Answer.ok(page));
+            assertThatThrownBy(() -> table.replace(Csv.of("a\n")))
+                    .isInstanceOf(OutcomeUnknownException.class)
+                    .hasMessageContaining("proxy");
+            assertThatThrownBy(() -> table.upload("u").abort()).isInstanceOf(OutcomeUnknownException.class);
+            assertThatThrownBy(() -> table.get("a")).isInstanceOf(UnavailableException.class);
+            assertThatThrownBy(table::export)
+                    .isInstanceOf(UnavailableException.class)
+                    .hasMessageContaining("proxy");
+        }
+    }
+
+    @Test
     void frozenNodeIsRacedUnderTheSameKey() {
         Table table = answering(HASTY, Answer.FREEZE, SAVED);
         assertThat(table.delete("a").version()).isEqualTo(7);
@@ -299,9 +329,9 @@ class RetriesTest {
                         }
                     });
 
-            // The first request reads ahead, and throws what it meets there.
-            assertThat(catchThrowable(() -> demand.join().request(1))).hasMessageContaining("bad sector");
-            demand.join().request(1);
+            for (int asked = 0; asked < 4; asked++) {
+                demand.join().request(1);
+            }
 
             assertThat(endedWhole).as("after %s", failure).isCompletedWithValue(false);
         }

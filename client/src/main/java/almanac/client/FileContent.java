@@ -1,0 +1,90 @@
+package almanac.client;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/** A file as it was when the call began. One that is written to afterwards may be half old and half new. */
+final class FileContent implements Content {
+    private final Path file;
+    private final Map<String, Object> stamp;
+    private final long length;
+    private final int crc32c;
+
+    FileContent(Path file) throws IOException {
+        this.file = file;
+        this.stamp = stampOf(file);
+        this.length = (Long) Objects.requireNonNull(stamp.get("size"));
+        try (FileChannel channel = FileChannel.open(file)) {
+            this.crc32c = FileChecksum.crc32c(channel, length);
+        }
+    }
+
+    @Override
+    public long length() {
+        return length;
+    }
+
+    @Override
+    public OptionalInt crc32c() {
+        return OptionalInt.of(crc32c);
+    }
+
+    @Override
+    public Reading open() throws IOException {
+        requireUnchanged();
+        FileChannel channel = FileChannel.open(file);
+        return new Reading() {
+            private long left = length;
+
+            @Override
+            public @Nullable ByteBuffer next() throws IOException {
+                if (left == 0) {
+                    return null;
+                }
+                ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, left));
+                if (channel.read(piece) <= 0) {
+                    throw changed();
+                }
+                left -= piece.position();
+                if (left == 0) {
+                    requireUnchanged();
+                }
+                return piece.flip();
+            }
+
+            @Override
+            public void close() throws IOException {
+                channel.close();
+            }
+        };
+    }
+
+    private void requireUnchanged() throws IOException {
+        try {
+            if (stampOf(file).equals(stamp)) {
+                return;
+            }
+        } catch (NoSuchFileException gone) {
+            throw changed();
+        }
+        throw changed();
+    }
+
+    private ChangedException changed() {
+        return new ChangedException(file + " changed while it was being read. Upload it once it is complete.");
+    }
+
+    /** Unlike the time of modification, ctime can't be set back. */
+    private static Map<String, Object> stampOf(Path file) throws IOException {
+        boolean unix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+        return Files.readAttributes(file, unix ? "unix:size,fileKey,ctime" : "size,fileKey,lastModifiedTime");
+    }
+}

@@ -1,0 +1,40 @@
+package almanac.client;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.zip.CRC32C;
+
+/** Bytes in memory, which are sent without being copied. */
+final class MemoryContent implements Content {
+    private final List<ByteBuffer> pieces = new ArrayList<>();
+
+    MemoryContent(List<ByteBuffer> buffers) {
+        for (ByteBuffer buffer : buffers) {
+            for (int at = buffer.position(), length; at < buffer.limit(); at += length) {
+                length = Math.min(PIECE_BYTES, buffer.limit() - at);
+                pieces.add(buffer.slice(at, length));
+            }
+        }
+    }
+
+    @Override
+    public long length() {
+        return pieces.stream().mapToLong(ByteBuffer::remaining).sum();
+    }
+
+    @Override
+    public OptionalInt crc32c() {
+        CRC32C crc = new CRC32C();
+        pieces.forEach(piece -> crc.update(piece.duplicate()));
+        return OptionalInt.of((int) crc.getValue());
+    }
+
+    @Override
+    public Reading open() {
+        Iterator<ByteBuffer> rest = pieces.iterator();
+        return () -> rest.hasNext() ? rest.next().duplicate() : null;
+    }
+}
