@@ -1,6 +1,8 @@
 package almanac.engine;
 
+import almanac.engine.access.Revocations;
 import almanac.engine.access.Tenants;
+import almanac.engine.access.Tokens;
 import almanac.engine.catalog.Draining;
 import almanac.engine.commit.Committer;
 import almanac.engine.commit.Writes;
@@ -34,6 +36,8 @@ public final class Engine {
 
     private final Node node;
     private final Tenants tenants;
+    private final Revocations revocations;
+    private final Tokens tokens;
     private final TenantLimits limits;
     private final Quotas quotas;
     private final Tables tables;
@@ -53,7 +57,9 @@ public final class Engine {
         this.node = node;
         Writes writes = new Writes(node);
         History history = new History(node);
-        tenants = new Tenants(node, adminToken);
+        tenants = new Tenants(node);
+        revocations = new Revocations(node.scheduler(), node.catalog(), node.members(), node.calls());
+        tokens = new Tokens(node.scheduler(), node.catalog(), revocations, adminToken);
         limits = new TenantLimits(node);
         quotas = new Quotas(node, limits);
         Rates rates = new Rates(node, tenants, limits);
@@ -76,6 +82,7 @@ public final class Engine {
         node.scheduler().start("start", () -> {
             node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
             node.catalog().start();
+            revocations.start();
             lookups.start();
             compactor.start();
             if (committer != null) {
@@ -143,6 +150,10 @@ public final class Engine {
 
     public Tenants tenants() {
         return tenants;
+    }
+
+    public Tokens tokens() {
+        return tokens;
     }
 
     public TenantLimits limits() {

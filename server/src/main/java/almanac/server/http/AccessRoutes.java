@@ -6,12 +6,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import almanac.engine.Engine;
 import almanac.engine.access.Grant;
 import almanac.engine.access.Grant.Access;
+import almanac.engine.access.Token;
+import almanac.engine.access.Tokens;
 import io.vertx.core.http.HttpMethod;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,13 @@ final class AccessRoutes {
                         HttpMethod.POST,
                         Route.TENANT + "/tokens",
                         exchange -> issue(exchange, exchange.tenant(), "read", "write")),
-                admin(HttpMethod.POST, "/v1/tokens", exchange -> issue(exchange, null, "read")),
+                admin(HttpMethod.POST, "/v1/tokens", exchange -> issue(exchange, null, "read", "metrics")),
+                admin(HttpMethod.GET, Route.TENANT + "/tokens", exchange -> listTokens(exchange, exchange.tenant()))
+                        .taking(Route.PAGING),
+                admin(HttpMethod.GET, "/v1/tokens", exchange -> listTokens(exchange, null))
+                        .taking(Route.PAGING)
+                        .taking("all"),
+                admin(HttpMethod.POST, "/v1/tokens/resume", this::resume),
                 admin(
                         HttpMethod.DELETE,
                         Route.TENANT + "/tokens/{id}",
@@ -67,22 +77,64 @@ final class AccessRoutes {
     }
 
     private CompletableFuture<Reply> issue(Exchange exchange, @Nullable String tenant, String... accesses) {
-        return exchange.withFields(List.of("access"), body -> {
+        return exchange.withFields(List.of("access", "name"), body -> {
             Access access =
                     Access.valueOf(body.requiredOneOf("access", accesses).toUpperCase(Locale.ROOT));
             byte[] bytes = new byte[SALT_BYTES];
             random.nextBytes(bytes);
             String key = exchange.caller().idempotencyKey();
             String salt = HexFormat.of().formatHex(bytes);
-            return exchange.run(() -> engine.tenants().issue(tenant, access, key, salt), Reply::json);
+            String name = body.text("name");
+            return exchange.run(() -> tokensOf(tenant).issue(tenant, access, name, key, salt), Reply::json);
         });
+    }
+
+    private CompletableFuture<Reply> listTokens(Exchange exchange, @Nullable String tenant) {
+        String cursor = exchange.options().pageCursor();
+        int limit = exchange.options().pageLimit();
+        boolean all = exchange.options().flag("all", false);
+        return exchange.run(
+                () -> tokensOf(tenant).list(grant -> all || Objects.equals(grant.tenant(), tenant), cursor, limit),
+                page -> Reply.page("tokens", page, AccessRoutes::listed));
+    }
+
+    private CompletableFuture<Reply> resume(Exchange exchange) {
+        return exchange.withJson(json -> {
+            Fields body = json == null ? Fields.NONE : Fields.ofObject(json, "The body", List.of("ids"));
+            List<String> ids = body.get("ids") == null ? null : body.texts("ids");
+            return exchange.run(() -> Map.of("resumed", engine.tokens().resume(ids)), Reply::json);
+        });
+    }
+
+    /** Refuses a tenant that doesn't exist. */
+    private Tokens tokensOf(@Nullable String tenant) {
+        if (tenant != null) {
+            engine.tenants().require(tenant);
+        }
+        return engine.tokens();
+    }
+
+    private static Map<String, Object> listed(Token token) {
+        Grant grant = token.grant();
+        Long created = token.createdMillis();
+        Map<String, Object> item = fields("id", grant.token(), "name", token.name(), "access", accessOf(grant));
+        item.put(
+                "created",
+                created == null ? null : Instant.ofEpochMilli(created).toString());
+        item.put("tenant", grant.tenant());
+        item.put("suspended", token.isSuspended());
+        return item;
+    }
+
+    private static String accessOf(Grant grant) {
+        return grant.access().name().toLowerCase(Locale.ROOT);
     }
 
     private CompletableFuture<Reply> revoke(Exchange exchange, @Nullable String tenant) {
         String id = exchange.path("{id}");
         return exchange.withoutFields(() -> exchange.run(
                 () -> {
-                    engine.tenants().revoke(tenant, id);
+                    engine.tokens().revoke(tenant, id);
                     return fields("id", id, "revoked", true);
                 },
                 Reply::json));
@@ -90,7 +142,7 @@ final class AccessRoutes {
 
     private static CompletableFuture<Reply> whoAmI(Exchange exchange) {
         Grant grant = exchange.grant();
-        String access = grant.access().name().toLowerCase(Locale.ROOT);
-        return completedFuture(Reply.json(fields("token", grant.token(), "tenant", grant.tenant(), "access", access)));
+        return completedFuture(
+                Reply.json(fields("token", grant.token(), "tenant", grant.tenant(), "access", accessOf(grant))));
     }
 }

@@ -21,7 +21,10 @@ import java.util.stream.Stream;
 /** Edits of one row, and batches of them. */
 final class EditRoutes {
     static final String ROW = Route.TABLE + "/rows/{key}";
+    /** Takes the key as an option. Proxies decode and normalise paths, which makes {@code ../x} another resource. */
+    static final String ROW_BY_OPTION = Route.TABLE + "/row";
 
+    private static final int ROW_SEGMENTS = Routes.split(ROW).size();
     private static final List<String> EDIT_FIELDS = List.of("op", "key", "row");
 
     private final Roster roster;
@@ -33,17 +36,32 @@ final class EditRoutes {
     }
 
     List<Route> routes() {
-        return List.of(
+        return inBothForms(
                 Route.of(HttpMethod.PUT, ROW, Route.Guard.WRITE, exchange -> write(exchange, Edit.Op.PUT)),
                 Route.of(HttpMethod.PATCH, ROW, Route.Guard.WRITE, exchange -> write(exchange, Edit.Op.PATCH)),
                 Route.of(HttpMethod.DELETE, ROW, Route.Guard.WRITE, this::delete),
                 Route.of(HttpMethod.POST, Route.TABLE + "/edits", Route.Guard.WRITE, this::batch));
     }
 
+    /** These routes, and for each at {@link #ROW} its twin at {@link #ROW_BY_OPTION}. */
+    static List<Route> inBothForms(Route... routes) {
+        Stream<Route> twins = Stream.of(routes)
+                .filter(route -> route.path().equals(ROW))
+                .map(route -> route.at(ROW_BY_OPTION).taking("key"));
+        return Stream.concat(Stream.of(routes), twins).toList();
+    }
+
+    static String keyOf(Exchange exchange) {
+        return exchange.segments.size() == ROW_SEGMENTS
+                ? exchange.path("{key}")
+                : exchange.options().requiredText("key");
+    }
+
     /** A condition that would be ignored is a guard that is silently off. */
     static void refuseMisplacedCondition(Route route, HttpServerRequest request) {
         MultiMap headers = request.headers();
         if (!route.path().equals(ROW)
+                && !route.path().equals(ROW_BY_OPTION)
                 && (headers.contains(HttpHeaders.IF_MATCH) || headers.contains(HttpHeaders.IF_NONE_MATCH))) {
             throw ErrorCode.UNKNOWN_OPTION.because(
                     "If-Match and If-None-Match apply only to an edit of one row. For an upload, declare a base.");
@@ -93,7 +111,7 @@ final class EditRoutes {
                         .map(EditRoutes::etag)
                         .toList()
                 : null;
-        return new Edit(op, exchange.path("{key}"), row, ifMatch, ifNoneMatch != null);
+        return new Edit(op, keyOf(exchange), row, ifMatch, ifNoneMatch != null);
     }
 
     /** Shells strip the quotes, and proxies that compress mark an ETag as weak. It names the same row all the same. */

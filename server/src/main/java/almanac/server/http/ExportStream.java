@@ -8,20 +8,19 @@ import almanac.engine.history.Reads;
 import almanac.format.Cells;
 import almanac.format.Schema;
 import almanac.server.csv.CsvExport;
+import almanac.server.csv.InertCells;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Sends an export. The reply's head waits for the first rows, so that an early failure still gets its own status. */
 final class ExportStream implements Reads.Output {
     /** A piece is megabytes, so its reader gets this many stall timeouts before the version's files are let go. */
     private static final int STALLS_PER_PIECE = 10;
-
-    private static final Pattern NUMBER = Pattern.compile("[-+]\\d*+\\.?\\d++([eE][-+]?\\d++)?|[-+]\\d++");
 
     private final Exchange exchange;
     private final TableName table;
@@ -38,7 +37,8 @@ final class ExportStream implements Reads.Output {
     @Override
     public void begin(long exported, Schema schema) {
         version = exported;
-        header = CsvExport.header(forSpreadsheet ? new Schema(inert(schema.columns()), schema.keyIndex()) : schema);
+        header = CsvExport.header(
+                forSpreadsheet ? new Schema(inert(schema.columns(), true), schema.keyIndex()) : schema);
     }
 
     @Override
@@ -46,13 +46,15 @@ final class ExportStream implements Reads.Output {
         if (!forSpreadsheet) {
             return CsvExport.rows(schema, keys, cells);
         }
+        boolean keyRunsOn = schema.keyIndex() == 0 && schema.cellCount() > 0;
         return CsvExport.rows(
                 schema,
                 keys.stream()
-                        .map(key -> inert(new String(key, UTF_8)).getBytes(UTF_8))
+                        .map(key ->
+                                InertCells.of(new String(key, UTF_8), keyRunsOn).getBytes(UTF_8))
                         .toList(),
                 cells.stream()
-                        .map(row -> Cells.encode(inert(Cells.decode(row))))
+                        .map(row -> Cells.encode(inert(Cells.decode(row), schema.keyIndex() > 0)))
                         .toList());
     }
 
@@ -89,14 +91,10 @@ final class ExportStream implements Reads.Output {
         return response;
     }
 
-    private static List<String> inert(List<String> cells) {
-        return cells.stream().map(ExportStream::inert).toList();
-    }
-
-    /** An apostrophe makes a spreadsheet show as text what it would run as a formula. Signed numbers are harmless. */
-    private static String inert(String cell) {
-        String start = cell.stripLeading();
-        boolean formula = !start.isEmpty() && "=+-@".indexOf(start.charAt(0)) >= 0;
-        return formula && !NUMBER.matcher(start).matches() ? "'" + cell : cell;
+    /** @param firstRunsOn whether the first of these starts a line of several cells */
+    private static List<String> inert(List<String> cells, boolean firstRunsOn) {
+        return IntStream.range(0, cells.size())
+                .mapToObj(at -> InertCells.of(cells.get(at), firstRunsOn && at == 0))
+                .toList();
     }
 }

@@ -57,8 +57,7 @@ final class HistoryRoutes {
         String cursor = exchange.options().pageCursor();
         int limit = exchange.options().pageLimit();
         return exchange.run(
-                () -> engine.reads().commits(table, cursor, limit),
-                page -> Reply.page("commits", page, HistoryRoutes::commit));
+                () -> engine.reads().commits(table, cursor, limit), page -> Reply.page("commits", page, this::commit));
     }
 
     private CompletableFuture<Reply> changes(Exchange exchange) {
@@ -105,12 +104,15 @@ final class HistoryRoutes {
                 .thenApplyAsync(ExportStream::end, exchange::onLoop);
     }
 
-    private static Map<String, Object> commit(Reads.Committed committed) {
+    private Map<String, Object> commit(Reads.Committed committed) {
         Commit commit = committed.commit();
         Map<String, Object> item = fields("version", committed.version());
         item.put("time", Instant.ofEpochMilli(commit.wallMillis()).toString());
         item.put("kind", kind(commit));
         item.put("token", String.join(",", commit.tokens()));
+        item.put(
+                "token_names",
+                commit.tokens().stream().map(engine.tokens()::nameOf).toList());
         item.put("inserts", commit.change().inserts().rows());
         item.put("deletes", commit.change().deletes().rows());
         item.put("rows", commit.rows());

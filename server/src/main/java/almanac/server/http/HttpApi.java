@@ -158,12 +158,12 @@ public final class HttpApi {
             throw ErrorCode.UNAUTHORIZED.because("The request has no token. Send 'Authorization: Bearer TOKEN'.");
         }
         String token = header.substring(BEARER.length()).strip();
-        Grant known = engine.tenants().recognize(token);
+        Grant known = engine.tokens().recognize(token);
         if (known != null) {
             return admit(exchange, entry, known);
         }
         exchange.request.pause();
-        return capacity.run(() -> engine.tenants().authenticate(token))
+        return capacity.run(() -> engine.tokens().authenticate(token))
                 .thenComposeAsync(grant -> admit(exchange, entry, grant), exchange::onLoop);
     }
 
@@ -178,7 +178,7 @@ public final class HttpApi {
             case READ -> grant.require(exchange.path("{tenant}"), Access.READ);
             case WRITE -> grant.require(exchange.path("{tenant}"), Access.WRITE);
             // No tenant has an empty name, so only a token for all tenants passes.
-            case READ_ALL -> grant.require("", Access.READ);
+            case METRICS -> grant.require("", Access.METRICS);
             case ADMIN -> grant.require("", Access.ADMIN);
         }
         exchange.readOptions();

@@ -34,7 +34,7 @@ final class LookupRoutes {
     }
 
     List<Route> routes() {
-        return List.of(
+        return EditRoutes.inBothForms(
                 Route.of(HttpMethod.GET, EditRoutes.ROW, Route.Guard.READ, this::get)
                         .taking("min_version", "wait_ms"),
                 Route.of(HttpMethod.POST, Route.TABLE + "/lookup", Route.Guard.READ, this::lookup)
@@ -43,7 +43,7 @@ final class LookupRoutes {
     }
 
     private CompletableFuture<Reply> get(Exchange exchange) {
-        String key = exchange.path("{key}");
+        String key = EditRoutes.keyOf(exchange);
         if (key.isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A key can't be empty. To list rows, drop the last slash.");
         }

@@ -25,7 +25,7 @@ final class NodeRoutes {
         return List.of(
                 Route.of(HttpMethod.GET, "/health", Route.Guard.NONE, _ -> health()),
                 Route.of(HttpMethod.GET, "/v1/status", Route.Guard.ADMIN, this::status),
-                Route.of(HttpMethod.GET, "/metrics", Route.Guard.READ_ALL, this::metrics));
+                Route.of(HttpMethod.GET, "/metrics", Route.Guard.METRICS, this::metrics));
     }
 
     private CompletableFuture<Reply> health() {

@@ -30,7 +30,7 @@ record Route(
         ANY_TOKEN,
         READ,
         WRITE,
-        READ_ALL,
+        METRICS,
         ADMIN
     }
 
@@ -41,6 +41,10 @@ record Route(
     Route taking(String... more) {
         List<String> all = Stream.concat(options.stream(), Stream.of(more)).toList();
         return new Route(method, path, guard, all, onBuilder, handler);
+    }
+
+    Route at(String otherPath) {
+        return new Route(method, otherPath, guard, options, onBuilder, handler);
     }
 
     Route atBuilder() {

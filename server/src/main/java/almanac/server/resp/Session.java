@@ -57,7 +57,7 @@ final class Session {
 
     /** Called before each run of commands, so that revoking a token ends its use on open connections too. */
     void checkToken() {
-        if (grant != null && !engine.tenants().stillHolds(grant)) {
+        if (grant != null && !engine.tokens().stillHolds(grant)) {
             grant = null;
         }
     }
@@ -118,7 +118,11 @@ final class Session {
     boolean gather(RespConnection asker, RespParser command, Gathered gathered) {
         long minVersion = minVersion(command);
         try {
-            return minVersion >= 0 && gathered.add(asker, readableTable(command), minVersion, command, FIRST_KEY);
+            if (minVersion < 0) {
+                return false;
+            }
+            TableName table = readableTable(command);
+            return gathered.add(asker, table, minVersion, command, FIRST_KEY);
         } catch (AlmanacException _) {
             return false;
         }
@@ -180,12 +184,12 @@ final class Session {
 
     /** A failed attempt leaves the connection without a token, not with its earlier one. */
     private @Nullable Later authenticate(String token, Runnable reply) {
-        grant = engine.tenants().recognize(token);
+        grant = engine.tokens().recognize(token);
         if (grant != null) {
             reply.run();
             return null;
         }
-        CompletableFuture<Runnable> checked = engine.run(() -> engine.tenants().authenticate(token))
+        CompletableFuture<Runnable> checked = engine.run(() -> engine.tokens().authenticate(token))
                 .thenApply(found -> () -> {
                     grant = found;
                     reply.run();
