@@ -76,9 +76,25 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                         < majority(self.listed());
     }
 
+    /** Whether a cold start would have to wait for a member that is away. */
+    boolean barsColdStart() {
+        return !absent().isEmpty() && !isForced();
+    }
+
     boolean nobodyHasData() {
         return all().allMatch(member ->
                 member.phase() == Phase.WAITING && member.position().equals(Position.NONE));
+    }
+
+    /** Whether this member votes, and enough others that answer run in its group to elect a leader and commit. */
+    boolean selfIsInRunningQuorum() {
+        return self.voters().contains(self.id())
+                && electorates()
+                        .allMatch(voters -> all().filter(member -> member.runs(groupId())
+                                                && voters.contains(member.id())
+                                                && member.voters().contains(member.id()))
+                                        .count()
+                                >= majority(voters));
     }
 
     /** Whether a majority would stay ready without this member. */

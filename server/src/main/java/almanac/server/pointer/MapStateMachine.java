@@ -33,6 +33,7 @@ final class MapStateMachine extends BaseStateMachine {
 
     private final PointerMap map;
     private final long startTerm;
+    private final Path runFolder;
     private final Runnable onChange;
     private final AtomicLong appliedBytes = new AtomicLong();
     private volatile List<RaftPeer> settledVoters;
@@ -42,7 +43,8 @@ final class MapStateMachine extends BaseStateMachine {
     private volatile @Nullable Path logFolder;
     private volatile @Nullable Path syncedSegment;
 
-    MapStateMachine(PointerMap map, List<RaftPeer> voters, long startTerm, Runnable onChange) {
+    MapStateMachine(PointerMap map, List<RaftPeer> voters, long startTerm, Path runFolder, Runnable onChange) {
+        this.runFolder = runFolder;
         this.settledVoters = voters;
         this.map = map;
         this.startTerm = startTerm;
@@ -67,6 +69,7 @@ final class MapStateMachine extends BaseStateMachine {
         // The member may have voted in this term before, so it starts as having voted for nobody.
         storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(startTerm, RaftPeerId.valueOf("")));
         Path folder = storage.getStorageDir().getCurrentDir().toPath();
+        MemberDisk.handEntriesToRatis(runFolder, folder);
         MemberDisk.syncFolders(folder, 3);
         logFolder = folder;
     }

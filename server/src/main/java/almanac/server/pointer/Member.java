@@ -7,6 +7,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.Report.Phase;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,16 +20,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node in the Raft group, on one thread. A member never resumes from its own disk, which may be old. It
+ * Keeps this node in the Raft group, on one thread. A member never starts from its own disk, which may be old. It
  * {@linkplain #join joins} with an image that the others committed after it started or, when no quorum is left, waits
  * for all members, and the one with the most advanced log {@linkplain #found founds} a new group. A crash at any step
- * leads back to the start. While it leads, it brings the group's voters into line with cluster.json.
+ * leads back to the start. Only a process that has lived on, and so knows what it promised, may {@linkplain #resume resume}. While it leads, it brings the group's voters into line with cluster.json.
  */
 final class Member implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -73,6 +75,10 @@ final class Member implements AutoCloseable {
     /** What the disk holds, read once for each wait. */
     private @Nullable Image own;
 
+    /** Those of the last run, until this member joins anew or says that it waits. */
+    private @Nullable Promises promises;
+
+    private final ProgressWatch progress;
     private @Nullable Position catchUpTarget;
     private long outSinceNanos = System.nanoTime();
 
@@ -83,6 +89,7 @@ final class Member implements AutoCloseable {
         this.disk = disk;
         this.calls = calls;
         this.onChange = onChange;
+        this.progress = new ProgressWatch(RaftSettings.of(cluster));
         this.state = new State(idsOf(inFile), Phase.BUSY, random.nextLong(), Position.NONE, false, null, List.of());
         this.census = new Census(report(), List.of(), List.of());
     }
@@ -215,6 +222,8 @@ final class Member implements AutoCloseable {
             join(inviter.get(), Wire.IMAGE);
         } else if (leader.isPresent()) {
             join(leader.get(), Wire.JOIN);
+        } else if (promises != null && census.barsColdStart()) {
+            resume(promises);
         } else if (census.selfShouldFound() && census.equals(poll())) {
             // Two equal polls prove a moment at which every member waited, so no earlier group can commit again.
             found();
@@ -231,7 +240,18 @@ final class Member implements AutoCloseable {
         note("joined with an image from " + source.id());
     }
 
+    /** Goes on in the same group with the same log, as any Raft member may after a crash. */
+    private void resume(Promises made) throws IOException {
+        // A log that doesn't bear the promises out once never will.
+        promises = null;
+        List<LogEntryProto> entries = disk.entriesAfter(made);
+        promises = made;
+        start(disk.install(made.applied().image(), entries), made.applied(), made.term(), List.of());
+        note("resumed from its own log");
+    }
+
     private void await() throws IOException {
+        promises = null;
         if (own == null) {
             own = disk.load().orElse(NOTHING);
         }
@@ -265,7 +285,7 @@ final class Member implements AutoCloseable {
     private void tend(RaftRun run, Census previous) throws IOException {
         Optional<String> failure = run.failure();
         if (failure.isPresent()) {
-            stop();
+            stopToResume(run);
             throw new IOException(failure.get());
         }
         // One that doesn't vote never times out, and so never forgets its leader.
@@ -281,6 +301,14 @@ final class Member implements AutoCloseable {
         }
         if (run.isBehindLeadersLog() && census.furthestAhead().isPresent()) {
             skipAhead(run, census.furthestAhead().get());
+            return;
+        }
+        if (progress.isStuck(census, run.hasEntriesToApply())) {
+            LOG.warn("pointer member {} starts Ratis anew: a majority runs, yet it applies nothing", node.id());
+            stopToResume(run);
+            if (promises != null) {
+                resume(promises);
+            }
             return;
         }
         for (Report other : census.others()) {
@@ -341,11 +369,21 @@ final class Member implements AutoCloseable {
     }
 
     private void begin(Admission admission, long term, List<Long> invited) throws IOException {
-        long ticket = random.nextLong();
-        state = busy(ticket);
+        state = busy(random.nextLong());
         own = null;
-        RaftRun run = new RaftRun(cluster, node, disk.install(admission.image()), admission, term, onChange);
-        state = new State(state.listed(), Phase.RUNNING, ticket, Position.NONE, false, run, invited);
+        promises = null;
+        start(disk.install(admission.image()), admission, term, invited);
+    }
+
+    private void start(Path folder, Admission admission, long term, List<Long> invited) throws IOException {
+        RaftRun run = new RaftRun(cluster, node, folder, admission, term, onChange);
+        promises = null;
+        state = new State(state.listed(), Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
+    }
+
+    private void stopToResume(RaftRun run) {
+        stop();
+        promises = run.promises().orElse(null);
     }
 
     private void stop() {

@@ -8,21 +8,25 @@ import almanac.format.CorruptFileException;
 import almanac.server.store.Disk;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
@@ -30,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A member's folder. Each run of Ratis gets a fresh subfolder {@code run-N} with a snapshot and the log after it; the
- * highest one that has a snapshot counts. Ratis never reopens a log: only {@link #load} reads one, for a cold start.
+ * highest one that has a snapshot counts. Ratis never reopens a log, since after a failed sync it may look whole and not be.
+ * What a new run needs of it is written anew.
  */
 final class MemberDisk {
     private static final Logger LOG = LoggerFactory.getLogger(MemberDisk.class);
@@ -48,11 +53,19 @@ final class MemberDisk {
 
     /** Replaces all that the disk holds, atomically, and returns the new run's folder. */
     Path install(Image image) throws IOException {
+        return install(image, List.of());
+    }
+
+    /** The same, with entries that follow the image and may not be committed. */
+    Path install(Image image, List<LogEntryProto> entries) throws IOException {
         Files.createDirectories(folder);
         Optional<Path> current = currentRun();
         deleteRunsExcept(current);
         Path run = folder.resolve(RUN + (current.map(MemberDisk::number).orElse(0L) + 1));
         Files.createDirectory(run, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        if (!entries.isEmpty()) {
+            writeSegment(run, entries);
+        }
         writeSnapshot(run, image);
         syncFolders(folder, 3);
         deleteRunsExcept(Optional.of(run));
@@ -60,6 +73,49 @@ final class MemberDisk {
             syncFolders(folder, 1);
         }
         return run;
+    }
+
+    private static void writeSegment(Path run, List<LogEntryProto> entries) throws IOException {
+        Path file = run.resolve(
+                "log_" + entries.getFirst().getIndex() + "-" + entries.getLast().getIndex());
+        ByteBuffer buffer = ByteBuffer.allocate(RaftSettings.APPEND_BYTES + 8);
+        try (var out = new SegmentedRaftLogOutputStream(file.toFile(), false, Long.MAX_VALUE, 1, buffer)) {
+            for (LogEntryProto entry : entries) {
+                out.write(entry);
+            }
+        }
+        Disk.sync(file);
+        syncFolders(run, 1);
+    }
+
+    /** Moves the entries that were installed with the image to where Ratis, which has just made that folder, looks. */
+    static void handEntriesToRatis(Path run, Path logFolder) throws IOException {
+        for (LogSegmentPath segment : segments(run)) {
+            Files.move(
+                    segment.getPath(),
+                    logFolder.resolve(segment.getPath().getFileName()),
+                    StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    /** The log's entries after those that were applied. Fails unless the disk still bears the promises out. */
+    List<LogEntryProto> entriesAfter(Promises promises) throws IOException {
+        Position applied = promises.applied().image().position();
+        List<LogEntryProto> entries = new ArrayList<>();
+        for (LogSegmentPath segment : segments(currentRun().orElseThrow(() -> new IOException(folder + " is empty")))) {
+            read(segment, entry -> {
+                if (entry.getIndex() == applied.index() && entry.getTerm() != applied.term()) {
+                    throw new CorruptFileException("the log has another entry " + applied.index());
+                }
+                if (entry.getIndex() == applied.index() + entries.size() + 1) {
+                    entries.add(entry);
+                }
+            });
+        }
+        if (applied.index() + entries.size() < promises.syncedIndex()) {
+            throw new IOException("the log lacks entry " + (applied.index() + entries.size() + 1));
+        }
+        return entries;
     }
 
     /** Returns the snapshot's size in bytes. */
@@ -92,7 +148,7 @@ final class MemberDisk {
             PointerMap map =
                     new PointerMap(Image.read(Files.readAllBytes(run.get().resolve(SNAPSHOT))), 0);
             for (LogSegmentPath segment : segments(run.get())) {
-                replay(segment, map);
+                read(segment, entry -> replay(entry, map));
             }
             return Optional.of(map.image());
         } catch (CorruptFileException e) {
@@ -139,7 +195,7 @@ final class MemberDisk {
         }
     }
 
-    private static void replay(LogSegmentPath segment, PointerMap map) {
+    private static void read(LogSegmentPath segment, Consumer<LogEntryProto> reader) {
         try {
             LogSegment.readSegmentFile(
                     segment.getPath().toFile(),
@@ -147,16 +203,13 @@ final class MemberDisk {
                     SizeInBytes.valueOf(RaftSettings.APPEND_BYTES),
                     CorruptionPolicy.EXCEPTION,
                     null,
-                    entry -> replay(entry, map));
+                    reader);
         } catch (IOException | IllegalStateException e) {
             if (!isOpen(segment.getPath())) {
                 throw new CorruptFileException(segment.getPath().getFileName() + " is damaged: " + e.getMessage());
             }
             // A power loss can tear the last write on every member at once, so what precedes the tear must count.
-            LOG.warn(
-                    "{} is readable only up to entry {}",
-                    segment.getPath().getFileName(),
-                    map.position().index());
+            LOG.warn("{} is readable only in part: {}", segment.getPath().getFileName(), e.toString());
         }
     }
 

@@ -31,8 +31,10 @@ final class RaftGate implements ServerInterceptor {
 
     private final RaftGroupId group;
     private final byte[] token;
+    private final String self;
 
-    RaftGate(String secret, long groupId) {
+    RaftGate(String secret, long groupId, String self) {
+        this.self = self;
         try {
             Mac mac = Mac.getInstance(HMAC);
             mac.init(new SecretKeySpec(secret.getBytes(UTF_8), HMAC));
@@ -82,6 +84,8 @@ final class RaftGate implements ServerInterceptor {
             case StartLeaderElectionRequestProto handOver -> handOver.getServerRequest();
             default -> RaftRpcRequestProto.getDefaultInstance();
         };
-        return MessageDigest.isEqual(token, request.getRaftGroupId().getId().toByteArray());
+        // A member that took over another's address must not be counted twice.
+        return MessageDigest.isEqual(token, request.getRaftGroupId().getId().toByteArray())
+                && request.getReplyId().toStringUtf8().equals(self);
     }
 }

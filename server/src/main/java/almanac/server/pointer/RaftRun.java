@@ -33,7 +33,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One life of a Ratis server, from an image and an empty log until it is closed. */
+/** One life of a Ratis server, from an image and the entries after it, if any, until it is closed. */
 final class RaftRun implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftRun.class);
     private static final long MAX_PURGE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -57,10 +57,10 @@ final class RaftRun implements AutoCloseable {
         this.settings = RaftSettings.of(cluster);
         this.folder = folder;
         this.map = new PointerMap(image, settings.ringBytes());
-        this.machine = new MapStateMachine(map, admission.voters(), term, onChange);
+        this.machine = new MapStateMachine(map, admission.voters(), term, folder, onChange);
         this.nextSnapshotAtBytes = settings.snapshotBytes();
 
-        RaftGate gate = new RaftGate(cluster.secret(), image.position().groupId());
+        RaftGate gate = new RaftGate(cluster.secret(), image.position().groupId(), node.id());
         Parameters parameters = new Parameters();
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, (builder, _) -> builder.intercept(gate));
         if (cluster.usesTls()) {
@@ -232,6 +232,18 @@ final class RaftRun implements AutoCloseable {
 
     boolean isBehindLeadersLog() {
         return machine.isBehindLeadersLog() && !division.getInfo().isLeader();
+    }
+
+    boolean hasEntriesToApply() {
+        return division.getRaftLog().getNextIndex() - 1 > map.position().index();
+    }
+
+    /** For a run that has been closed. Empty for a member that doesn't vote, or whose voters were changing. */
+    Optional<Promises> promises() {
+        return idsOf(machine.settledVoters()).contains(server.getId().toString())
+                ? Optional.of(
+                        new Promises(admission(), term(), division.getRaftLog().getFlushIndex()))
+                : Optional.empty();
     }
 
     /** Why this run can't go on, such as a full disk. */

@@ -4,6 +4,7 @@ import static almanac.server.pointer.PointerGroup.await;
 import static almanac.server.pointer.PointerGroup.swap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.PointerStore.Swap;
 import java.io.File;
@@ -87,6 +88,26 @@ class MemberDiskTest {
             assertThat(MemberDisk.openSegment(folder)).contains(open);
         } while (!renames.isDone());
         renames.join();
+    }
+
+    @Test
+    void entriesAreCarriedIntoANewRunOnlyIfTheLogHoldsAllThatWasAcknowledged() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
+            group.put("key", "value");
+            group.stopAll();
+            MemberDisk disk = new MemberDisk(group.folder(0).resolve("pointer"));
+            Image start =
+                    Image.read(Files.readAllBytes(group.files(0, "snapshot").getFirst()));
+            Admission applied = new Admission(List.of(), start);
+            Position end = disk.load().orElseThrow().position();
+
+            disk.install(start, disk.entriesAfter(new Promises(applied, end.term(), end.index())));
+
+            assertThat(disk.load().orElseThrow().position()).isEqualTo(end);
+            assertThat(revision(disk)).contains(1L);
+            assertThatThrownBy(() -> disk.entriesAfter(new Promises(applied, end.term(), end.index() + 1)))
+                    .hasMessageContaining("lacks entry");
+        }
     }
 
     private static Optional<Long> revision(MemberDisk disk) throws IOException {

@@ -117,6 +117,16 @@ final class PointerGroup implements AutoCloseable {
         await("every running member is ready", () -> running.values().stream().allMatch(PointerService::isReady));
     }
 
+    /** For a group whose members all run. */
+    int leader() {
+        int[] leader = {-1};
+        await("a member leads", () -> {
+            leader[0] = (leader[0] + 1) % running.size();
+            return "leader".equals(service(leader[0]).status().get("role"));
+        });
+        return leader[0];
+    }
+
     void awaitRole(int member, String role) {
         await(
                 "p" + member + " is " + role,

@@ -107,9 +107,13 @@ class PointerServiceTest {
         try {
             var raft = RaftServerProtocolServiceGrpc.newBlockingStub(channel);
             var admin = AdminProtocolServiceGrpc.newBlockingStub(channel);
-            assertThat(raft.requestVote(vote(group.cluster.secret(), groupId)).getTerm())
+            assertThat(raft.requestVote(vote(group.cluster.secret(), groupId, "p0"))
+                            .getTerm())
                     .isPositive();
-            assertThatThrownBy(() -> raft.requestVote(vote("wrong", groupId))).hasMessage("PERMISSION_DENIED");
+            assertThatThrownBy(() -> raft.requestVote(vote("wrong", groupId, "p0")))
+                    .hasMessage("PERMISSION_DENIED");
+            assertThatThrownBy(() -> raft.requestVote(vote(group.cluster.secret(), groupId, "p1")))
+                    .hasMessage("PERMISSION_DENIED");
             assertThatThrownBy(() -> admin.groupList(GroupListRequestProto.getDefaultInstance()))
                     .hasMessage("PERMISSION_DENIED");
             assertThatThrownBy(() -> admin.groupManagement(GroupManagementRequestProto.getDefaultInstance()))
@@ -127,13 +131,16 @@ class PointerServiceTest {
         return answer.join();
     }
 
-    private static RequestVoteRequestProto vote(String secret, long groupId) {
+    private static RequestVoteRequestProto vote(String secret, long groupId, String addressee) {
         return RequestVoteRequestProto.newBuilder()
                 .setPreVote(true)
                 .setServerRequest(RaftRpcRequestProto.newBuilder()
                         .setRequestorId(ByteString.copyFromUtf8("p0"))
+                        .setReplyId(ByteString.copyFromUtf8(addressee))
                         .setRaftGroupId(RaftGroupIdProto.newBuilder()
-                                .setId(new RaftGate(secret, groupId).group().toByteString())))
+                                .setId(new RaftGate(secret, groupId, "p0")
+                                        .group()
+                                        .toByteString())))
                 .build();
     }
 }

@@ -58,7 +58,7 @@ class PointerStallTest {
         try (PointerGroup group = new PointerGroup(folder, 3, Map.of())) {
             try {
                 group.start(0, 1, 2);
-                int stalled = leader(group);
+                int stalled = group.leader();
                 IntStream.range(0, 3)
                         .filter(member -> member != stalled)
                         .forEach(member -> disks.get(member).complete(true));
@@ -74,7 +74,7 @@ class PointerStallTest {
     @Test
     void leaderWhoseDiskStallsInASnapshotMakesWayToo() throws Exception {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_snapshot_bytes", "65536"))) {
-            int stalled = leader(group);
+            int stalled = group.leader();
             // Opening a pipe for writing blocks until it has a reader.
             Path draft = group.files(stalled, "snapshot").getFirst().resolveSibling("snapshot.new");
             assertThat(new ProcessBuilder("mkfifo", draft.toString()).start().waitFor())
@@ -104,7 +104,7 @@ class PointerStallTest {
     @Test
     void memberJoinsAGroupThatIsSlowToCommit() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
-            int restarted = (leader(group) + 1) % 3;
+            int restarted = (group.leader() + 1) % 3;
             group.stop(restarted);
             Executor slowSync = CompletableFuture.delayedExecutor(2 * MemberCalls.ANSWER_MILLIS, TimeUnit.MILLISECONDS);
             CodeInjectionForTesting.put(
@@ -122,7 +122,7 @@ class PointerStallTest {
     @Test
     void leaderReplacesConnectionsThatWentSilentWithTheirMachine() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of("pointer_election_millis", "1000"))) {
-            int restarted = (leader(group) + 1) % 3;
+            int restarted = (group.leader() + 1) % 3;
             group.stop(restarted);
             ServerSocket port = new ServerSocket(group.node(restarted).raftPort(), 2, InetAddress.getLoopbackAddress());
             port.setSoTimeout(60_000);
@@ -142,7 +142,7 @@ class PointerStallTest {
     void readersGetEverySwapPastAFollowerThatStandsStill() throws IOException {
         try (PointerGroup group = PointerGroup.started(
                 folder, 3, Map.of("pointer_election_millis", "1000", "pointer_leader_feed_rate", "0"))) {
-            String stalled = "p" + (leader(group) + 1) % 3;
+            String stalled = "p" + (group.leader() + 1) % 3;
             CompletableFuture<Boolean> thawed = new CompletableFuture<>();
             CodeInjectionForTesting.put(
                     FOLLOWER_APPENDS, (member, _, _) -> !member.toString().equals(stalled) || thawed.join());
@@ -167,7 +167,7 @@ class PointerStallTest {
     void followerGivesTheFeedOnlyToReadersOfItsOwnGroup() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
                 MemberCalls calls = new MemberCalls(group.network)) {
-            NodeConfig follower = group.node((leader(group) + 1) % 3);
+            NodeConfig follower = group.node((group.leader() + 1) % 3);
             long groupId = calls.report(follower).join().position().groupId();
             long before = group.store.barrier().join();
             group.put("key", "kept");
@@ -179,15 +179,6 @@ class PointerStallTest {
                     () -> ask.apply(groupId).changes().getFirst().key().equals("key"));
             assertThatThrownBy(() -> ask.apply(groupId + 1)).hasMessageContaining("503");
         }
-    }
-
-    private static int leader(PointerGroup group) {
-        int[] leader = {-1};
-        await("a member leads", () -> {
-            leader[0] = (leader[0] + 1) % 3;
-            return "leader".equals(group.service(leader[0]).status().get("role"));
-        });
-        return leader[0];
     }
 
     private static Object field(Object owner, String name) throws ReflectiveOperationException {

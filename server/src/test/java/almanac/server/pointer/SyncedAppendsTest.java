@@ -82,8 +82,9 @@ class SyncedAppendsTest {
     }
 
     private static AppendEntriesRequestProto heartbeat(PointerGroup group) {
-        ByteString token =
-                new RaftGate(group.cluster.secret(), START.groupId()).group().toByteString();
+        ByteString token = new RaftGate(group.cluster.secret(), START.groupId(), "p0")
+                .group()
+                .toByteString();
         RaftRpcRequestProto.Builder address = RaftRpcRequestProto.newBuilder()
                 .setRequestorId(ByteString.copyFromUtf8("p1"))
                 .setReplyId(ByteString.copyFromUtf8("p0"));

@@ -1,0 +1,53 @@
+package almanac.server.pointer;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices that a member applies nothing although it should, whatever the cause: Ratis can lose a thread or a connection
+ * and still call itself alive. One thread uses it.
+ */
+final class ProgressWatch {
+    private static final int ELECTIONS_WITHOUT_LEADER = 10;
+
+    /** Longer, since a disk that is only slow for a moment looks the same. */
+    private static final int ELECTIONS_WITH_LEADER = 30;
+
+    private static final int MOST_DOUBLINGS = 4;
+
+    private final long electionNanos;
+    private Position applied = Position.NONE;
+    private long checkedAtNanos = System.nanoTime();
+    private long stalledNanos;
+    private int doublings;
+
+    ProgressWatch(RaftSettings settings) {
+        electionNanos = TimeUnit.MILLISECONDS.toNanos(settings.electionMillis());
+    }
+
+    /** Its patience doubles each time that it says so in vain, so that a group that is merely slow gets to finish. */
+    boolean isStuck(Census census, boolean hasEntriesToApply) {
+        long now = System.nanoTime();
+        // A pause of this process is no time in which it could have got on.
+        long passedNanos = Math.min(now - checkedAtNanos, 2 * electionNanos);
+        checkedAtNanos = now;
+        Position position = census.self().position();
+        if (!position.equals(applied)) {
+            applied = position;
+            stalledNanos = 0;
+            doublings = 0;
+            return false;
+        }
+        boolean hasWork = hasEntriesToApply
+                || census.leader()
+                        .map(leader -> leader.position().isAfter(position))
+                        .orElse(true);
+        stalledNanos = hasWork && census.selfIsInRunningQuorum() ? stalledNanos + passedNanos : 0;
+        int elections = census.leader().isPresent() ? ELECTIONS_WITH_LEADER : ELECTIONS_WITHOUT_LEADER;
+        if (stalledNanos < (elections * electionNanos) << doublings) {
+            return false;
+        }
+        stalledNanos = 0;
+        doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+        return true;
+    }
+}

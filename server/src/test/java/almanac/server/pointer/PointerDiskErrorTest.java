@@ -1,0 +1,72 @@
+package almanac.server.pointer;
+
+import static almanac.server.pointer.PointerGroup.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One member meets a disk error while another is away, so that no quorum could admit it anew. */
+class PointerDiskErrorTest {
+    private static final String FOLLOWER_APPENDS = "RaftServerImpl.appendEntries";
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void removeFaults() {
+        CodeInjectionForTesting.remove(FOLLOWER_APPENDS);
+    }
+
+    @Test
+    void writesGoOnAfterTheOnlyElectableMemberFailsToSaveItsVote() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            int leader = group.leader();
+            int ahead = (leader + 1) % 3;
+            String behind = "p" + (leader + 2) % 3;
+            CodeInjectionForTesting.put(FOLLOWER_APPENDS, (member, _, arguments) -> {
+                if (member.toString().equals(behind)
+                        && ((AppendEntriesRequestProto) arguments[1]).getEntriesCount() > 0) {
+                    throw new IllegalStateException("this member is to lag");
+                }
+                return true;
+            });
+            group.put("before", "kept");
+            // A folder in the draft's place fails the write, as a bad disk would.
+            Files.createDirectory(group.files(ahead, "raft-meta").getFirst().resolveSibling("raft-meta.tmp"));
+            group.stop(leader);
+            removeFaults();
+
+            group.put("after", "kept");
+            assertThat(group.read()).isEqualTo(Map.of("before", "kept", "after", "kept"));
+        }
+    }
+
+    @Test
+    void memberWhoseLogFailedResumesWhileAnotherIsAway() throws IOException {
+        try (PointerGroup group = new PointerGroup(folder, 3, Map.of());
+                MemberProcesses members = new MemberProcesses(group, "-XX:TieredStopAtLevel=1")) {
+            members.startAll();
+            members.awaitReady();
+            int failing = (members.leader() + 1) % 3;
+            members.kill((failing + 1) % 3);
+            group.put("before", "kept");
+            members.limitFileBytes(failing, "1");
+            group.store.barrier().exceptionally(_ -> 0L).join();
+            await(
+                    "it has stopped",
+                    () -> members.reports().stream().anyMatch(report -> report.phase() != Report.Phase.RUNNING));
+            members.limitFileBytes(failing, "unlimited");
+
+            group.put("after", "kept");
+            assertThat(group.read()).isEqualTo(Map.of("before", "kept", "after", "kept"));
+        }
+    }
+}
