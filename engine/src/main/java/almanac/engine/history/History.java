@@ -102,7 +102,8 @@ public final class History {
             try {
                 snapshot = node.snapshots().snapshot(farthest.snapshot());
             } catch (MissingObjectException e) {
-                return snapshot.version();
+                // The cleaner is ahead of this node's mirror. The nearer links may still lead far back.
+                floor = farthest.version() + 1;
             }
         }
     }

@@ -62,6 +62,10 @@ final class FakeDisk implements MappedFiles {
                 }
                 open.put(name, new Mapping(file, files.get(name).clone()));
                 return KeyedFile.of(open.get(name).bytes());
+            } catch (RuntimeException e) {
+                // Nobody releases a file that didn't open.
+                files.remove(name);
+                throw e;
             } finally {
                 opening.remove(name);
             }
