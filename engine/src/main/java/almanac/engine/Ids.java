@@ -12,6 +12,11 @@ public final class Ids {
         return scheduler.random() >>> 2 | 1L << 62;
     }
 
+    /** Whether it came from {@link #next}, and so is no revision. */
+    public static boolean isRandom(long id) {
+        return id >= 1L << 62;
+    }
+
     public static String text(long id) {
         return HexFormat.of().toHexDigits(id);
     }

@@ -3,7 +3,6 @@ package almanac.engine.commit;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
-import almanac.engine.task.Tasks;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Run;
 import almanac.format.Slice;
@@ -79,7 +78,9 @@ final class Merges {
 
     private boolean attempt(Compactor.Merge merge) {
         String worker = worker();
-        boolean done = Tasks.attempt("merge", () -> node.members().call(worker, merge, TIMEOUT_MILLIS));
+        boolean done = node.scheduler()
+                .troubles()
+                .attempt("merge runs", name, () -> node.members().call(worker, merge, TIMEOUT_MILLIS));
         failed = done ? failed : worker;
         return done;
     }

@@ -84,9 +84,9 @@ final class TableWriter {
             List<Waiting> batch = takeBatch();
             try {
                 commit(batch);
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 // A snapshot that is gone means only that this node's view of the table is too old.
-                RuntimeException failure = e instanceof MissingObjectException ? tooSlow() : e;
+                Throwable failure = e instanceof MissingObjectException ? tooSlow() : e;
                 batch.forEach(waiting -> waiting.outcome().completeExceptionally(failure));
             }
         }

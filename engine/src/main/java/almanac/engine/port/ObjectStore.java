@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
  * MissingObjectException}. Nobody changes an array after handing it over.
  */
 public interface ObjectStore {
+    /** The detail of an {@code UNAVAILABLE} for which every node has answered, and only corrupt copies were found. */
+    String ALL_CORRUPT = "all_copies_corrupt";
+
     /** Work in the {@code PROMPT} lane never waits behind {@code BULK} work. */
     enum Lane {
         PROMPT,

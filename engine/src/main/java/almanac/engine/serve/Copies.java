@@ -8,11 +8,13 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.MappedFiles;
+import almanac.engine.storage.Damage;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.format.TableView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -43,6 +45,7 @@ public final class Copies {
     private static final long BARRIER_MILLIS = 1000;
     private static final int MAX_FLOORS = 20_000;
     private static final int LOADS_AT_ONCE = 256;
+    private static final String PROPAGATE = "load a copy";
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
     public record Lagging(String table, long version, long latest, String step) {}
@@ -62,6 +65,9 @@ public final class Copies {
     private final NavigableSet<TableName> failedReads =
             new ConcurrentSkipListSet<>(Comparator.comparing(TableName::toString));
     private final List<Staging.Stage> staged = new ArrayList<>();
+    /** Copies whose files the store has lost. For a moment it looks the same when the mirror is behind the cleaner. */
+    private final Map<Copy, Long> lostSinceMillis = new HashMap<>();
+
     /** When the last barrier that the mirror has passed was asked for. */
     private volatile long mirrorAsOfMillis = Long.MIN_VALUE / 2;
 
@@ -87,7 +93,7 @@ public final class Copies {
         Tasks.repeat(node.scheduler(), "damaged copies", RETRY_MILLIS, this::reloadDamaged);
     }
 
-    /** Whether every copy that the node had at its start is loaded. */
+    /** Whether every copy that the node had at its start is loaded, apart from those of damaged tables. */
     public boolean isReady() {
         return ready;
     }
@@ -255,6 +261,8 @@ public final class Copies {
             if (target == null) {
                 TableView last = copy.view;
                 copies.remove(copy.name);
+                lostSinceMillis.remove(copy);
+                node.scheduler().troubles().ended(PROPAGATE, copy.name);
                 noteAnswered(copy.name, Math.max(copy.relayedVersion, last == null ? 0 : last.version()));
                 unload(copy);
                 break;
@@ -278,7 +286,17 @@ public final class Copies {
 
     private boolean propagate(Copy copy) {
         return copy.wanted == null
-                || Tasks.attempt("propagate", () -> startWorkflow(copy).run());
+                || node.scheduler().troubles().attempt(PROPAGATE, copy.name, () -> {
+                    try {
+                        startWorkflow(copy).run();
+                        lostSinceMillis.remove(copy);
+                    } catch (RuntimeException e) {
+                        if (Damage.isLoss(e)) {
+                            lostSinceMillis.putIfAbsent(copy, node.nowMillis());
+                        }
+                        throw e;
+                    }
+                });
     }
 
     private PropagationWorkflow startWorkflow(Copy copy) {
@@ -306,10 +324,14 @@ public final class Copies {
                     && !node.catalog().has(stage.guard().key())
                     && (copy == null || !isOnOlderSnapshot(copy, stage));
         });
-        if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null)) {
+        if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null || isLost(copy))) {
             ready = true;
             disk.deleteLeftovers();
         }
+    }
+
+    private boolean isLost(Copy copy) {
+        return node.nowMillis() - lostSinceMillis.getOrDefault(copy, node.nowMillis()) > STALE_MILLIS;
     }
 
     private void unstage(Predicate<Staging.Stage> isOver) {

@@ -85,11 +85,15 @@ public final class Balancer {
                 node.scheduler(),
                 moves.size(),
                 AT_ONCE,
-                index -> Tasks.attempt(
-                        "move",
-                        () -> move(
-                                requireNonNull(records.get(moves.get(index).getKey())),
-                                moves.get(index).getValue())));
+                index -> node.scheduler()
+                        .troubles()
+                        .attempt(
+                                "move a copy",
+                                moves.get(index).getKey(),
+                                () -> move(
+                                        requireNonNull(
+                                                records.get(moves.get(index).getKey())),
+                                        moves.get(index).getValue())));
     }
 
     private void move(Versioned<Placement> record, List<String> holders) {

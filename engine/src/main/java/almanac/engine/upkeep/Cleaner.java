@@ -16,6 +16,7 @@ import almanac.engine.commit.Writes;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
+import almanac.engine.task.Troubles;
 import almanac.engine.upload.Upload;
 import almanac.format.Address;
 import almanac.format.FileRef;
@@ -28,6 +29,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Deletes what no retained snapshot, open upload or writer in flight can name. Age is never the proof:
@@ -49,6 +52,8 @@ public final class Cleaner {
     private final Node node;
     private final Writes writes;
     private final Strays strays;
+    private final Folder folder;
+    private final Suspects suspects = new Suspects();
     private Marks marks;
     private long horizonGeneration = -1;
     private long horizonAtMillis;
@@ -57,6 +62,7 @@ public final class Cleaner {
         this.node = node;
         this.writes = writes;
         this.strays = new Strays(node, writes);
+        this.folder = new Folder(node);
         this.marks = new Marks(node);
     }
 
@@ -82,9 +88,11 @@ public final class Cleaner {
     private void round() {
         Map<Long, List<Listed>> packs = Listings.byOwner(node, ObjectNames.PACKS);
         Map<Long, List<Listed>> lasting = Listings.byOwner(node, ObjectNames.SEGMENTS);
-        Listings.byOwner(node, ObjectNames.prefix(Address.Kind.RUN))
-                .forEach((owner, runs) ->
-                        lasting.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(runs));
+        for (Map<Long, List<Listed>> more :
+                List.of(packs, Listings.byOwner(node, ObjectNames.prefix(Address.Kind.RUN)))) {
+            more.forEach((owner, objects) ->
+                    lasting.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(objects));
+        }
         Map<Long, List<Listed>> bases = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.BASE));
         Map<Long, List<Listed>> parts = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.PART));
         if (!advanceHorizon()) {
@@ -105,24 +113,43 @@ public final class Cleaner {
                 .toList();
 
         Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
-        delete(parts, owner -> !open.contains(owner));
+        Set<Long> spared = suspects.among(
+                Stream.concat(lasting.keySet().stream(), bases.keySet().stream())
+                        .collect(Collectors.toSet()),
+                live);
+        spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
-        unnamed.removeIf(owner -> open.contains(owner) || live.owners().contains(owner));
+        unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
+
+        // Each step is safe without the others, so none that fails holds up the next.
+        Troubles troubles = node.scheduler().troubles();
+        troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
         if (!onHold) {
-            delete(bases, owner -> !open.contains(owner) && !live.bases().contains(owner));
-            sweep(sweeps, horizon, lasting, unnamed);
+            troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
+            troubles.attempt("sweep", () -> sweep(sweeps, horizon, lasting, unnamed));
         }
-        condemn(revision, sweeps, unnamed);
-        for (long claim : packs.keySet()) {
+        troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
+        for (long claim : folder.due(packs)) {
             if (!open.contains(claim)) {
-                Tasks.attempt("fold", () -> Folder.fold(node, claim));
+                troubles.attempt("fold packs", ObjectNames.packsOf(claim), () -> folder.fold(claim));
             }
         }
-        strays.close();
+        troubles.attempt("close strays", strays::close);
         strays.forget(pointers.stream()
-                .filter(pointer -> marks.isVacant(pointer, horizon.outcomes().expiredBefore()))
+                .filter(pointer -> marks.isVacant(pointer, horizon))
                 .toList());
         relocate(horizon.relocation().expiredBefore());
+    }
+
+    /** One by one, since an upload's objects include those of its attempts that failed. */
+    private void deleteDataFiles(Map<Long, List<Listed>> bases, Set<Long> spared, Marks.Live live) {
+        Listings.delete(
+                node,
+                bases.entrySet().stream()
+                        .filter(owned -> !spared.contains(owned.getKey()))
+                        .flatMap(owned -> owned.getValue().stream())
+                        .filter(object -> !live.keepsDataFile(object.name()))
+                        .toList());
     }
 
     /** Adds the time that this cleaner saw pass since its own last round. The swap is also the round's barrier. */
@@ -182,7 +209,13 @@ public final class Cleaner {
         long deadline = node.nowMillis() + node.settings().cleaningMillis();
         Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
             if (node.nowMillis() < deadline) {
-                writes.send(tables.get(index), new Operation.Relocate(claimsBefore));
+                TableName table = tables.get(index);
+                node.scheduler()
+                        .troubles()
+                        .attempt(
+                                "move out of old segments",
+                                table,
+                                () -> writes.send(table, new Operation.Relocate(claimsBefore)));
             }
         });
     }

@@ -3,51 +3,106 @@ package almanac.engine.upkeep;
 import almanac.engine.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. */
+/**
+ * Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. A pack is deleted only
+ * once its bytes have been read back from the saved segment. Any other pack stays, and is swept with the segment.
+ */
 final class Folder {
     private static final int READS_AT_ONCE = 64;
 
-    private Folder() {}
+    private final Node node;
+
+    /** The packs that their segment was seen to lack. A segment never changes, so they need no second look. */
+    private final Set<Listed> leftOut = new HashSet<>();
+
+    Folder(Node node) {
+        this.node = node;
+    }
+
+    /** Of the claims in a listing of all packs, those that still have some to fold. */
+    List<Long> due(Map<Long, List<Listed>> packs) {
+        leftOut.removeIf(pack -> !packs.containsKey(ObjectNames.owner(pack.name())));
+        return packs.entrySet().stream()
+                .filter(claim -> !leftOut.containsAll(claim.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
 
     /** The claim is known to be closed, so every pack that a snapshot can name is in a listing made now. */
-    static void fold(Node node, long claim) {
-        List<ObjectStore.Listed> packs =
-                Listings.byOwner(node, ObjectNames.packsOf(claim)).get(claim);
-        if (packs == null) {
+    void fold(long claim) {
+        Map<Listed, byte[]> packs = readPacks(claim);
+        if (packs.isEmpty()) {
             return;
         }
         // Looked for after the packs: if another cleaner has deleted some of those, its segment is there by now.
-        String name = ObjectNames.segment(claim);
-        List<ObjectStore.Listed> existing = Listings.byOwner(node, name).get(claim);
+        byte[] existing = readSegment(claim);
         // A listed segment may be on one replica only, so it is saved again before the packs go.
-        byte[] segment = existing != null ? read(node, existing.getFirst()) : join(node, claim, packs);
-        node.await(node.store().put(name, segment, ObjectStore.Lane.BULK));
-        Listings.delete(node, packs);
+        byte[] content = existing != null ? existing : join(packs);
+        node.await(node.store().put(ObjectNames.segment(claim), content, ObjectStore.Lane.BULK));
+        // Where the name was taken, the other content may have stayed.
+        byte[] saved = readSegment(claim);
+        if (saved == null) {
+            return;
+        }
+        packs.entrySet().removeIf(pack -> {
+            boolean lacking = !holds(saved, pack.getKey(), pack.getValue());
+            if (lacking) {
+                leftOut.add(pack.getKey());
+            }
+            return lacking;
+        });
+        Listings.delete(node, List.copyOf(packs.keySet()));
     }
 
-    private static byte[] join(Node node, long claim, List<ObjectStore.Listed> packs) {
-        ObjectStore.Listed last = packs.getLast();
-        byte[] segment = new byte[Math.toIntExact(ObjectNames.sequence(last.name()) + last.length())];
-        Tasks.forEach(node.scheduler(), packs.size(), READS_AT_ONCE, index -> {
-            ObjectStore.Listed pack = packs.get(index);
+    private Map<Listed, byte[]> readPacks(long claim) {
+        List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
+        Map<Listed, byte[]> packs = new LinkedHashMap<>();
+        Tasks.forEach(node.scheduler(), listed.size(), READS_AT_ONCE, index -> {
             try {
-                byte[] bytes = read(node, pack);
-                System.arraycopy(bytes, 0, segment, (int) ObjectNames.sequence(pack.name()), bytes.length);
-            } catch (MissingObjectException e) {
+                packs.put(listed.get(index), read(listed.get(index)));
+            } catch (MissingObjectException _) {
                 // Either its put failed and no snapshot names it, or another cleaner has finished the job.
-                if (!Listings.byOwner(node, ObjectNames.segment(claim)).isEmpty()) {
-                    throw e;
-                }
             }
         });
+        return packs;
+    }
+
+    private byte @Nullable [] readSegment(long claim) {
+        List<Listed> listed = Listings.byOwner(node, ObjectNames.segment(claim)).get(claim);
+        return listed == null ? null : read(listed.getFirst());
+    }
+
+    private static byte[] join(Map<Listed, byte[]> packs) {
+        int length = packs.keySet().stream()
+                .mapToInt(pack -> Math.toIntExact(position(pack) + pack.length()))
+                .max()
+                .orElseThrow();
+        byte[] segment = new byte[length];
+        packs.forEach((pack, bytes) -> System.arraycopy(bytes, 0, segment, position(pack), bytes.length));
         return segment;
     }
 
-    private static byte[] read(Node node, ObjectStore.Listed object) {
+    private static boolean holds(byte[] segment, Listed pack, byte[] bytes) {
+        int end = position(pack) + bytes.length;
+        return end <= segment.length && Arrays.equals(segment, position(pack), end, bytes, 0, bytes.length);
+    }
+
+    private static int position(Listed pack) {
+        return Math.toIntExact(ObjectNames.sequence(pack.name()));
+    }
+
+    private byte[] read(Listed object) {
         return node.await(node.store().get(object.name(), 0, Math.toIntExact(object.length()), ObjectStore.Lane.BULK));
     }
 }

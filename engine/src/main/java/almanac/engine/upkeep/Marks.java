@@ -1,14 +1,16 @@
 package almanac.engine.upkeep;
 
-import static java.util.Objects.requireNonNull;
-
+import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
+import almanac.engine.task.Troubles;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.FileRef;
@@ -18,6 +20,7 @@ import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,24 +31,49 @@ import java.util.stream.Collectors;
 /** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
 final class Marks {
     private static final int READS_AT_ONCE = 32;
+    private static final String READ = "find the files to keep";
+
+    /** Stands for the generation of a pin's snapshot. */
+    static final long PIN = Long.MAX_VALUE;
 
     /**
      * @param owners of segments and runs
-     * @param bases of data files, each with the revision at which it stopped being current
+     * @param dataFiles the objects of its base
+     * @param past the earlier bases that it keeps
      * @param oldestClaim whose packs the table needs
      * @param copyBytes what a copy of the table holds
+     * @param committed the revision of its version's commit
      * @param newestOutcome the revision by which its last outcome expires
      */
     record Reach(
             FileRef snapshot,
             long[] owners,
-            List<Base.Past> bases,
+            List<Address.Stored> dataFiles,
+            List<Base.Past> past,
             long oldestClaim,
             long copyBytes,
+            long committed,
             long newestOutcome) {}
 
-    /** What all the tables and pins reach. */
-    record Live(Set<Long> owners, Set<Long> bases) {}
+    /**
+     * What all the tables and pins reach.
+     *
+     * @param pastBases the owners of earlier bases, which keep all their data files
+     * @param tableUploads the uploads that are known to be those of tables that could be read
+     * @param unreadable the snapshots whose reach is unknown, each with the generation of its pointer
+     */
+    record Live(
+            Set<Long> owners,
+            Set<Address.Stored> dataFiles,
+            Set<Long> pastBases,
+            Set<Long> tableUploads,
+            Map<FileRef, Long> unreadable) {
+        boolean keepsDataFile(String name) {
+            long owner = ObjectNames.owner(name);
+            return pastBases.contains(owner)
+                    || dataFiles.contains(new Address.Stored(Address.Kind.BASE, owner, ObjectNames.sequence(name)));
+        }
+    }
 
     private final Node node;
     private final Map<String, Reach> tables = new ConcurrentHashMap<>();
@@ -56,42 +84,58 @@ final class Marks {
 
     /** Tables and pins that were all read from the mirror at one revision. */
     Live mark(List<Versioned<Pointer>> pointers, List<FileRef> pins, long historyRevision) {
+        Troubles troubles = node.scheduler().troubles();
+        Map<FileRef, Long> unreadable = new HashMap<>();
         Tasks.forEach(node.scheduler(), pointers.size(), READS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = pointers.get(index);
+            FileRef snapshot = pointer.get().snapshot();
             Reach known = tables.get(pointer.name());
-            if (known == null || !known.snapshot().equals(pointer.get().snapshot())) {
-                tables.put(pointer.name(), reach(pointer.get().snapshot()));
+            if ((known == null || !known.snapshot().equals(snapshot))
+                    && !troubles.attempt(READ, pointer.name(), () -> tables.put(pointer.name(), reach(snapshot)))) {
+                tables.remove(pointer.name());
+                unreadable.put(snapshot, pointer.generation());
             }
         });
-        if (tables.size() > pointers.size()) {
+        if (tables.size() + unreadable.size() > pointers.size()) {
             tables.keySet().retainAll(pointers.stream().map(Versioned::name).collect(Collectors.toSet()));
         }
-        List<Reach> reaches = new ArrayList<>(tables.values());
-        reaches.addAll(pinned(pins));
-        return node.compute(() -> live(reaches, historyRevision));
-    }
-
-    private List<Reach> pinned(List<FileRef> pins) {
-        List<Reach> reaches = new ArrayList<>();
+        List<Reach> pinned = new ArrayList<>();
         for (FileRef pin : pins) {
-            try {
-                reaches.add(reach(pin));
-            } catch (MissingObjectException _) {
-                // The pin came too late, and its holder finds that out.
+            if (!troubles.attempt(READ, "a pinned version", () -> addPinned(pin, pinned))) {
+                unreadable.put(pin, PIN);
             }
         }
-        return reaches;
+        List<Reach> current = List.copyOf(tables.values());
+        return node.compute(() -> live(current, pinned, unreadable, historyRevision));
     }
 
-    private static Live live(List<Reach> reaches, long historyRevision) {
-        Live live = new Live(new HashSet<>(), new HashSet<>());
-        for (Reach reach : reaches) {
-            Arrays.stream(reach.owners()).forEach(live.owners()::add);
-            reach.bases().stream()
-                    .filter(base -> base.endRevision() >= historyRevision)
-                    .forEach(base -> live.bases().add(base.owner()));
+    private void addPinned(FileRef pin, List<Reach> reaches) {
+        try {
+            reaches.add(reach(pin));
+        } catch (MissingObjectException _) {
+            // The pin came too late, and its holder finds that out.
         }
+    }
+
+    private static Live live(
+            List<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, long historyRevision) {
+        Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
+        current.forEach(reach -> add(reach, historyRevision, live));
+        if (!unreadable.isEmpty()) {
+            live.owners().stream().filter(Ids::isRandom).forEach(live.tableUploads()::add);
+            live.dataFiles().forEach(file -> live.tableUploads().add(file.owner()));
+            live.tableUploads().addAll(live.pastBases());
+        }
+        pinned.forEach(reach -> add(reach, historyRevision, live));
         return live;
+    }
+
+    private static void add(Reach reach, long historyRevision, Live live) {
+        Arrays.stream(reach.owners()).forEach(live.owners()::add);
+        live.dataFiles().addAll(reach.dataFiles());
+        reach.past().stream()
+                .filter(base -> base.endRevision() >= historyRevision)
+                .forEach(base -> live.pastBases().add(base.owner()));
     }
 
     /** The size of a table's copy at the last look, or 0. Any thread. */
@@ -100,10 +144,15 @@ final class Marks {
         return reach == null ? 0 : reach.copyBytes();
     }
 
-    /** Whether a name of the last look has never been a table, and all the refusals of writes to it have expired. */
-    boolean isVacant(Versioned<Pointer> pointer, long outcomesExpiredBefore) {
-        return pointer.get().version() == 0
-                && requireNonNull(tables.get(pointer.name())).newestOutcome() < outcomesExpiredBefore;
+    /** Whether a name of the last look is no table, and all its history and the outcomes of its writes have expired. */
+    boolean isVacant(Versioned<Pointer> pointer, Horizon horizon) {
+        Reach reach = tables.get(pointer.name());
+        return reach != null
+                && !pointer.get().exists()
+                && !(pointer.get().snapshot().address() instanceof Address.Inline)
+                && reach.newestOutcome() < horizon.outcomes().expiredBefore()
+                && (pointer.get().version() == 0
+                        || reach.committed() < horizon.history().expiredBefore());
     }
 
     /** The tables that still need the packs of claims before this one, those that pin the oldest first. */
@@ -126,6 +175,7 @@ final class Marks {
         files.add(stored);
         files.addAll(base.files().files());
         Set<Long> owners = new HashSet<>();
+        List<Address.Stored> dataFiles = new ArrayList<>();
         long oldestClaim = Long.MAX_VALUE;
         for (FileRef file : files) {
             if (file.address() instanceof Address.Packed packed) {
@@ -133,17 +183,18 @@ final class Marks {
                 oldestClaim = Math.min(oldestClaim, packed.claim());
             } else if (file.address() instanceof Address.Stored object && object.kind() == Address.Kind.RUN) {
                 owners.add(object.owner());
+            } else if (file.address() instanceof Address.Stored object) {
+                dataFiles.add(object);
             }
         }
-        List<Base.Past> bases = new ArrayList<>(base.past());
-        bases.add(new Base.Past(base.version(), base.owner(), Long.MAX_VALUE));
-        bases.removeIf(past -> past.owner() == 0);
         return new Reach(
                 stored,
                 owners.stream().mapToLong(Long::longValue).toArray(),
-                List.copyOf(bases),
+                List.copyOf(dataFiles),
+                base.past(),
                 oldestClaim,
                 table.bytes(),
+                snapshot.commit().revision(),
                 snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0));
     }
 }

@@ -15,6 +15,8 @@ import almanac.engine.commit.Writes;
 import almanac.engine.task.Tasks;
 import almanac.engine.upload.Part;
 import almanac.engine.upload.Upload;
+import almanac.format.Snapshot;
+import almanac.format.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,10 @@ final class Strays {
             if (upload.resumable()
                     ? isIdle(record)
                     : isStray(record.key(), upload.progress().builder(), seen)) {
-                writes.send(upload.table(), new Operation.CloseUpload(upload, record.unchanged(), upload.aborted()));
+                Operation close = new Operation.CloseUpload(upload, record.unchanged(), upload.aborted());
+                node.scheduler()
+                        .troubles()
+                        .attempt("close an abandoned upload", upload.table(), () -> writes.send(upload.table(), close));
             }
         }
         for (Versioned<Hold> hold : catalog.list(Hold.FAMILY, "")) {
@@ -65,7 +70,10 @@ final class Strays {
         deletePartsOfEndedUploads();
     }
 
-    /** Deletes the records of names that hold nothing any more, unless they have been written to since. */
+    /**
+     * Lets go of names that hold nothing any more, unless they have been written to since. One that was a table must
+     * keep its version. It does so in its pointer, so that it needs no object and is never moved again.
+     */
     void forget(List<Versioned<Pointer>> vacant) {
         Catalog catalog = node.catalog();
         Set<String> uploading = catalog.stream(Upload.FAMILY, "", "")
@@ -73,12 +81,37 @@ final class Strays {
                 .collect(Collectors.toSet());
         Tasks.forEach(node.scheduler(), vacant.size(), SWAPS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = vacant.get(index);
-            if (!uploading.contains(pointer.name())) {
+            if (uploading.contains(pointer.name())) {
+                return;
+            }
+            if (pointer.get().version() > 0) {
+                node.scheduler()
+                        .troubles()
+                        .attempt(
+                                "forget a dropped table",
+                                pointer.name(),
+                                () -> catalog.swap(new Transaction().replace(pointer, selfContained(pointer.get()))));
+            } else {
                 catalog.swap(new Transaction()
                         .delete(pointer.unchanged())
                         .delete(catalog.read(Placement.FAMILY, pointer.name()).unchanged()));
             }
         });
+    }
+
+    private Pointer selfContained(Pointer dropped) {
+        Table table = node.snapshots().at(dropped);
+        Snapshot was = table.snapshot();
+        Snapshot bare = new Snapshot(
+                was.version(),
+                was.seed(),
+                table.base().encode(),
+                List.of(),
+                List.of(),
+                was.purgedThrough(),
+                was.commit(),
+                List.of());
+        return Pointer.to(table, bare.encode(), 0);
     }
 
     private boolean isStray(String key, String holder, Map<String, Integer> seen) {

@@ -16,6 +16,7 @@ import almanac.engine.commit.Request;
 import almanac.engine.port.PointerStore;
 import almanac.engine.upload.Upload;
 import almanac.engine.upload.UploadOptions;
+import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Cells;
 import almanac.format.Commit;
@@ -202,6 +203,10 @@ final class Auditor {
     }
 
     private void moved(Ledger ledger, Pointer pointer) {
+        if (pointer.snapshot().address() instanceof Address.Inline) {
+            forgotten(ledger, pointer);
+            return;
+        }
         Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
         Table table = new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
         List<FileRef> files = new ArrayList<>(List.of(pointer.snapshot(), snapshot.base()));
@@ -232,6 +237,17 @@ final class Auditor {
                     .as("%s as saved at version %d", ledger.name, model.version())
                     .isEqualTo(model.rows());
         }
+    }
+
+    /** A dropped table whose history has expired keeps its version, and no file. */
+    private void forgotten(Ledger ledger, Pointer pointer) {
+        assertThat(List.of(pointer.version(), pointer.exists()))
+                .isEqualTo(List.of(ledger.now().version(), false));
+        assertThat(ledger.now().exists()).isFalse();
+        assertThat(ledger.mayHaveExpired(pointer.version() - 1))
+                .as("the last version of %s has expired", ledger.name)
+                .isTrue();
+        retained.remove(current.remove(ledger.name).files().getFirst());
     }
 
     /** An upload leaves the order and spelling of the columns, unless it began before there was a table. */
