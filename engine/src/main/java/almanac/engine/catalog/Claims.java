@@ -8,6 +8,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
 import almanac.format.FileRef;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class Claims {
     }
 
     /** Asks a node whether it is still working under a record. */
+    @JsonTypeName("holds-claim")
     public record Holds(String key) implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {

@@ -9,6 +9,7 @@ import almanac.engine.port.Peers;
 import almanac.engine.port.Scheduler;
 import almanac.format.Decoder;
 import almanac.format.Encoder;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,17 @@ import org.slf4j.LoggerFactory;
 /** Sends calls to nodes, this one included, and answers theirs. */
 public final class Calls {
     private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
+
+    private static final ClassValue<String> TAGS = new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> type) {
+            JsonTypeName tag = type.getAnnotation(JsonTypeName.class);
+            if (tag == null) {
+                throw new IllegalArgumentException(type.getName() + " needs a wire tag: give it a @JsonTypeName");
+            }
+            return tag.value();
+        }
+    };
 
     private record Handler<C extends Call<R>, R>(Class<C> type, Function<C, CompletableFuture<R>> begin) {
         CompletableFuture<R> handle(Object call) {
@@ -48,12 +60,16 @@ public final class Calls {
 
     /** For calls so frequent that a task each would count. {@code begin} runs in the caller's task, and must not wait. */
     public <C extends Call<R>, R> void answerLater(Class<C> type, Function<C, CompletableFuture<R>> begin) {
-        handlers.put(type.getName(), new Handler<>(type, begin));
+        Handler<?, ?> former = handlers.put(TAGS.get(type), new Handler<>(type, begin));
+        if (former != null && !former.type().equals(type)) {
+            throw new IllegalArgumentException(
+                    type.getName() + " has the tag of " + former.type().getName());
+        }
     }
 
     /** The future fails with the handler's {@link AlmanacException}, or with {@code UNAVAILABLE}. Tasks only. */
     public <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
-        String name = call.getClass().getName();
+        String name = TAGS.get(call.getClass());
         if (node.equals(self)) {
             Handler<?, ?> handler = handlers.get(name);
             CompletableFuture<?> reply =

@@ -10,6 +10,7 @@ import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
 import almanac.engine.task.Tasks;
 import almanac.format.KeyHash;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ public final class Members {
     }
 
     /** Answered with {@link Self#percentage}. */
+    @JsonTypeName("ping")
     public record Ping() implements Call<Integer> {
         @Override
         public Class<Integer> replyType() {
@@ -62,6 +64,7 @@ public final class Members {
     }
 
     /** Spares the others the wait for their next ping. */
+    @JsonTypeName("leaving")
     public record Leaving(String node) implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {

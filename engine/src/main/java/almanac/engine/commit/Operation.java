@@ -8,11 +8,12 @@ import almanac.engine.upload.Upload;
 import almanac.format.Run;
 import almanac.format.Schema;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a committer can be asked to do to a table. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Operation {
     /** The bytes of uploaded rows that it brings for the pack. */
     default long fileBytes() {
@@ -25,22 +26,28 @@ public sealed interface Operation {
     }
 
     /** All or nothing, in order. */
+    @JsonTypeName("edit-rows")
     record EditRows(Request request, List<Edit> edits) implements Operation {}
 
+    @JsonTypeName("create-table")
     record CreateTable(Request request, Schema schema) implements Operation {}
 
+    @JsonTypeName("drop-table")
     record DropTable(Request request) implements Operation {}
 
     /** Changes the table's settings, and not its version. A null leaves that setting as it is. */
+    @JsonTypeName("configure")
     record Configure(
             Request request,
             @Nullable Integer copies,
             @Nullable Boolean overwriteEdits) implements Operation {}
 
     /** Only binds the request's key, for a write that is idempotent by itself. */
+    @JsonTypeName("bind-key")
     record BindKey(Request request) implements Operation {}
 
     /** Records an upload and its base. With a file that can be committed as it is, commits that instead. */
+    @JsonTypeName("open-upload")
     record OpenUpload(Upload upload, @Nullable SmallFile file) implements Operation {}
 
     /**
@@ -49,6 +56,7 @@ public sealed interface Operation {
      * @param guards the upload's record first, then any pin
      * @param digest of the file, if it came in one request
      */
+    @JsonTypeName("commit-upload")
     record CommitUpload(
             Upload upload,
             List<PointerStore.Condition> guards,
@@ -58,12 +66,15 @@ public sealed interface Operation {
             implements Operation {}
 
     /** Ends an upload without committing it. */
+    @JsonTypeName("close-upload")
     record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}
 
     /** Substitutes a merged run for its inputs, if they are all still there. */
+    @JsonTypeName("compact")
     record Compact(List<Run> inputs, Run output, long purgedThrough, List<PointerStore.Condition> guards)
             implements Operation {}
 
     /** Copies the table's files out of the packs of old claims. */
+    @JsonTypeName("relocate")
     record Relocate(long claimsBefore) implements Operation {}
 }

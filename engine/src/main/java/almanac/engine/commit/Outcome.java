@@ -10,18 +10,23 @@ import almanac.format.FileRef;
 import almanac.format.Run;
 import almanac.format.Schema;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** How a write ended. Outcomes are saved with the change itself, in the same snapshot. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+// Outcomes are stored, so their tags never change.
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Outcome {
+    @JsonTypeName("Committed")
     record Committed(long version) implements Outcome {}
 
+    @JsonTypeName("Refused")
     record Refused(Problem problem) implements Outcome {}
 
     /** An upload was opened. If it came in one request, this binds only its base, and its end takes this one's place. */
+    @JsonTypeName("Opened")
     record Opened(long upload, long base, boolean resumable) implements Outcome {}
 
     /**
@@ -30,6 +35,7 @@ public sealed interface Outcome {
      * @param digest of the file, if it came in one request and was read to its end
      * @param report the runs of {@link Fate}s, whose cells are in {@code schema}
      */
+    @JsonTypeName("Ended")
     record Ended(
             long upload,
             Upload.State state,
@@ -60,8 +66,10 @@ public sealed interface Outcome {
     }
 
     /** Upkeep was done, or was no longer needed. */
+    @JsonTypeName("Done")
     record Done() implements Outcome {}
 
     /** A record that the write relied on has changed, so it will never be applied. */
+    @JsonTypeName("Fenced")
     record Fenced() implements Outcome {}
 }

@@ -19,6 +19,7 @@ import almanac.format.MergeCursor;
 import almanac.format.OpenLayer;
 import almanac.format.Slice;
 import almanac.format.TableView;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Census {
     }
 
     /** Asks a serving node about its copy, once that has reached a version or {@code waitMillis} are up. */
+    @JsonTypeName("count-rows")
     public record Ask(TableName table, long version, long waitMillis, Depth depth) implements Call<Report> {
         @Override
         public Class<Report> replyType() {

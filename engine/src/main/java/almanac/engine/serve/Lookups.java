@@ -13,6 +13,7 @@ import almanac.format.CorruptFileException;
 import almanac.format.Keys;
 import almanac.format.Rows;
 import almanac.format.TableView;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Lookups {
     private static final int MAX_WAITING = 20_000;
 
     /** A copy short of {@code minVersion} waits up to {@code waitMillis}. */
+    @JsonTypeName("lookup")
     public record Lookup(TableName table, Keys keys, long minVersion, long waitMillis) implements Call<Answer> {
         @Override
         public Class<Answer> replyType() {

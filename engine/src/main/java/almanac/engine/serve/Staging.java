@@ -8,6 +8,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.task.Signal;
 import almanac.format.Address;
 import almanac.format.FileRef;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,7 @@ public final class Staging {
     private static final long BYTES_PER_MILLI = 20_000;
 
     /** Asks a serving node to fetch a file, and to keep it until the record that guards it is gone. */
+    @JsonTypeName("stage")
     public record Stage(TableName table, PointerStore.Condition guard, FileRef file, MappedFiles.Route route)
             implements Call<Boolean> {
         @Override

@@ -2,6 +2,7 @@ package almanac.engine.serve;
 
 import almanac.engine.Node;
 import almanac.engine.cluster.Call;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Map;
 public final class Traffic {
     public static final long BUSY_KEYS_PER_SECOND = 1000;
 
+    @JsonTypeName("traffic")
     public record Ask() implements Call<Report> {
         @Override
         public Class<Report> replyType() {

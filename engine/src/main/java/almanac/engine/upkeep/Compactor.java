@@ -22,6 +22,7 @@ import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.Slice;
 import almanac.format.Table;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Compactor {
     private static final int MERGES_AT_ONCE = 8;
 
     /** Asks for adjacent runs of a table to be merged. The table had them at {@code generation}. */
+    @JsonTypeName("merge")
     public record Merge(TableName table, long generation, List<Run> inputs) implements Call<Boolean> {
         @Override
         public Class<Boolean> replyType() {

@@ -70,8 +70,9 @@ final class Machine {
 
     private CompletableFuture<byte[]> send(Life from, Machine to, byte[] message, long timeoutMillis) {
         Network network = cluster.network;
-        String type = new Decoder(message).text();
-        String call = type.substring(Math.max(type.lastIndexOf('.'), type.lastIndexOf('$')) + 1);
+        String tag = new Decoder(message).text();
+        // The capital tells a call to a node from one to a port.
+        String call = Character.toUpperCase(tag.charAt(0)) + tag.substring(1);
         return network.call(from, to.id, call, timeoutMillis, reply -> {
             to.answer(reply, () -> to.engine.receive(message));
             if (cluster.world.dice.chance(network.weather.repeated() / 4)) {

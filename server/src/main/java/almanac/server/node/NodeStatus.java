@@ -16,6 +16,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.pointer.PointerService;
 import almanac.server.store.StoreService;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,7 @@ final class NodeStatus {
     private static final int LAGGING_SHOWN = 20;
     private static final int TROUBLES_SHOWN = 20;
 
+    @JsonTypeName("status")
     record Ask() implements Call<Report> {
         @Override
         public Class<Report> replyType() {
