@@ -54,8 +54,11 @@ class LateWorkTest {
                     pieces.isEmpty() ? new CompletableFuture<>() : CompletableFuture.completedFuture(pieces.remove());
             CompletableFuture<UploadResult> reply = paused.serve(engine -> Scene.replace(engine, ask, stalling));
             scene.cluster.within(1000, "it has opened", () -> !ask.openings.isEmpty());
-            scene.outside.sleep(500);
+            // With no old news on its way, its mirror is current when it learns of the abort.
+            Network.Hold feed = scene.network.holdRequests(from(paused, "feed"));
+            scene.outside.sleep(1000);
             paused.life.pause(73 * Scene.HOUR_MILLIS);
+            feed.stop();
             scene.front = scene.cluster.machine("serve-1");
             scene.cluster.within(
                     20_000,
