@@ -1,5 +1,10 @@
 package almanac.cli.cluster;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.FileSystemException;
+import java.util.Set;
+import almanac.server.store.Disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -39,7 +44,7 @@ public record NodeFolder(Path path) {
 
     /** Makes this process the owner. Keep the result reachable: the claim ends when it is closed or collected. */
     public Closeable claim() throws IOException {
-        Files.createDirectories(path);
+        createPrivate();
         FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
         if (lock.tryLock(OWNER_BYTE, 1, false) == null) {
             lock.close();
@@ -74,11 +79,26 @@ public record NodeFolder(Path path) {
 
     /** Readies the log for a new process to append to, setting a large one aside. */
     Path prepareLog() throws IOException {
-        Files.createDirectories(path);
+        createPrivate();
         if (Files.exists(log()) && Files.size(log()) > LOG_LIMIT_BYTES) {
             Files.move(log(), path.resolve("node.log.1"), StandardCopyOption.REPLACE_EXISTING);
         }
         return log();
+    }
+
+    /** The folder holds tenants' rows, so other users are shut out of it, also if it was there already. */
+    private void createPrivate() throws IOException {
+        Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
+        if (!ownerOnly.containsAll(Files.getPosixFilePermissions(Disk.createPrivateFolder(path)))) {
+            try {
+                Files.setPosixFilePermissions(path, ownerOnly);
+            } catch (FileSystemException notTheOwner) {
+                if (Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+                    throw new ClusterException(
+                            "every user can read " + path + ", and this one can't change that. Run: chmod o-rwx " + path);
+                }
+            }
+        }
     }
 
     /** The end of the log, without stack frames, to explain a failure. */

@@ -1,5 +1,6 @@
 package almanac.cli.operate;
 
+import almanac.server.config.PrivateAuthority;
 import almanac.cli.cluster.ClusterFiles;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
@@ -43,12 +44,19 @@ final class CertifyCommand implements Callable<Integer> {
                 throw new Failure(
                         Exit.FAILED,
                         "can't make " + certificate
-                                + ". That needs tls/ca.key, and no tls_certificate in the settings");
+                                + ". That needs the CA's key (almanac-ca-….key beside the folder, or tls/ca.key in it), and no tls_certificate in the settings");
             }
         }
+        setKeyApart(config, output);
         output.result(
                 Map.of("dir", config.folder().toString()),
                 () -> "Every host has a certificate. Copy the new ones to their machines, and restart their nodes.");
         return Exit.OK.code();
+    }
+
+    static void setKeyApart(ClusterConfig config, Output output) throws IOException {
+        PrivateAuthority.setKeyApart(config)
+                .ifPresent(key -> output.remark("The CA's key is " + key
+                        + ". No node needs it. Keep it there, to add hosts and to renew certificates."));
     }
 }

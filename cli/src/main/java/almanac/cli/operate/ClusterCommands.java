@@ -74,6 +74,7 @@ public final class ClusterCommands {
         public Integer call() throws IOException {
             ClusterConfig config =
                     ClusterFiles.create(dir, members.stream().map(Init::member).toList(), port, settings.all());
+            CertifyCommand.setKeyApart(config, output);
             output.result(
                     Map.of(
                             "dir",

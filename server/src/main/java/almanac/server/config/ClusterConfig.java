@@ -1,5 +1,6 @@
 package almanac.server.config;
 
+import almanac.server.store.Disk;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Role;
@@ -68,15 +69,12 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
 
     /** Writes cluster.json, and makes the token, the secret and the certificates if there are none. */
     public void write() throws IOException {
-        Files.createDirectories(folder);
         createSecret(folder.resolve(ADMIN_TOKEN));
         createSecret(folder.resolve(SECRET));
         if (usesTls() && !settings.containsKey(TlsFiles.CERTIFICATE_SETTING)) {
             PrivateAuthority.issueMissing(this);
         }
-        Path draft = folder.resolve(FILE + ".new");
-        writeSynced(draft, JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, settings)));
-        Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+        Disk.replace(folder.resolve(FILE), JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, settings)) + "\n", "rw-r--r--");
     }
 
     public NodeConfig node(String id) {
@@ -138,7 +136,7 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
 
     /** Nodes take the new token when they next start. */
     public void replaceAdminToken(String token) throws IOException {
-        writeSynced(folder.resolve(ADMIN_TOKEN), token);
+        Disk.replace(folder.resolve(ADMIN_TOKEN), token + "\n", "rw-------");
     }
 
     public String secret() {
@@ -157,17 +155,7 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         if (Files.notExists(file)) {
             byte[] secret = new byte[24];
             new SecureRandom().nextBytes(secret);
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            writeSynced(file, HexFormat.of().formatHex(secret));
+            Disk.replace(file, HexFormat.of().formatHex(secret) + "\n", "rw-------");
         }
-    }
-
-    private static void writeSynced(Path file, String text) throws IOException {
-        Files.writeString(
-                file,
-                text + "\n",
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.SYNC);
     }
 }

@@ -1,5 +1,8 @@
 package almanac.server.config;
 
+import java.nio.file.FileSystemException;
+import java.util.Optional;
+import almanac.server.store.Disk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -41,7 +44,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** A cluster's own certificate authority, for operators who bring no certificates. */
-final class PrivateAuthority {
+public final class PrivateAuthority {
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(20 * 365);
     /** The longest that Apple's systems accept. */
     private static final Duration HOST_LIFE = Duration.ofDays(825);
@@ -51,11 +54,45 @@ final class PrivateAuthority {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path certificateFile;
-    private final Path keyFile;
+    private final Path folder;
+    private final Path keyInside;
 
     private PrivateAuthority(ClusterConfig cluster) {
         certificateFile = TlsFiles.authoritiesOf(cluster);
-        keyFile = cluster.folder().resolve("tls/ca.key");
+        folder = cluster.folder();
+        keyInside = folder.resolve("tls/ca.key");
+    }
+
+    /**
+     * Moves the authority's key out of a folder that is going to be copied to other machines, to beside it.
+     *
+     * @return where the key is, if it is at hand
+     */
+    public static Optional<Path> setKeyApart(ClusterConfig cluster) throws IOException {
+        PrivateAuthority authority = new PrivateAuthority(cluster);
+        if (Files.exists(authority.keyInside)) {
+            Path beside = authority.keyBeside();
+            try {
+                Disk.replace(beside, Files.readString(authority.keyInside), "rw-------");
+            } catch (FileSystemException e) {
+                throw new IOException("can't write " + beside + ". The CA's key must not reach other machines: move "
+                        + authority.keyInside + " out of the cluster's folder before you copy that", e);
+            }
+            Files.delete(authority.keyInside);
+            Disk.sync(requireNonNull(authority.keyInside.getParent()));
+        }
+        boolean isOwn = cluster.usesTls() && !cluster.settings().containsKey(TlsFiles.CERTIFICATE_SETTING);
+        return isOwn ? Optional.of(authority.keyBeside()).filter(Files::exists) : Optional.empty();
+    }
+
+    private Path keyFile() throws IOException {
+        return Files.exists(keyInside) ? keyInside : keyBeside();
+    }
+
+    /** Named after the certificate, so that no other cluster's key takes its place. */
+    private Path keyBeside() throws IOException {
+        String serial = read(certificateFile, X509CertificateHolder.class).getSerialNumber().toString(36);
+        return folder.resolveSibling("almanac-ca-" + serial + ".key");
     }
 
     /** Makes the authority if there is none. Where its key is at hand, gives a certificate to each host that has none. */
@@ -67,12 +104,12 @@ final class PrivateAuthority {
             }
             for (NodeConfig node : cluster.nodes()) {
                 TlsFiles files = TlsFiles.of(cluster, node.host());
-                if (Files.notExists(files.certificate()) && Files.exists(authority.keyFile)) {
+                if (Files.notExists(files.certificate()) && Files.exists(authority.keyFile())) {
                     authority.issue(node.host(), files);
                 }
             }
         } catch (GeneralSecurityException | OperatorCreationException e) {
-            throw new IOException("can't make a certificate with " + authority.keyFile + ": " + e.getMessage(), e);
+            throw new IOException("can't make a certificate under " + authority.certificateFile + ": " + e.getMessage(), e);
         }
     }
 
@@ -82,13 +119,13 @@ final class PrivateAuthority {
         X509v3CertificateBuilder draft = draft(name, name, keys, AUTHORITY_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        save(keys, keyFile, sign(draft, keys.getPrivate()), certificateFile);
+        save(keys, keyInside, sign(draft, keys.getPrivate()), certificateFile);
     }
 
     private void issue(String host, TlsFiles files)
             throws IOException, GeneralSecurityException, OperatorCreationException {
         X509CertificateHolder issuer = read(certificateFile, X509CertificateHolder.class);
-        PrivateKey issuerKey = new JcaPEMKeyConverter().getPrivateKey(read(keyFile, PrivateKeyInfo.class));
+        PrivateKey issuerKey = new JcaPEMKeyConverter().getPrivateKey(read(keyFile(), PrivateKeyInfo.class));
         String bare = host.replaceAll("[\\[\\]]", "");
         GeneralName name = new GeneralName(IPAddress.isValid(bare) ? GeneralName.iPAddress : GeneralName.dNSName, bare);
         KeyPair keys = newKeys();
@@ -134,7 +171,7 @@ final class PrivateAuthority {
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
             Object first = parser.readObject();
             if (!type.isInstance(first)) {
-                throw new IOException(file + " is damaged. Bring it back from a copy of the cluster's folder");
+                throw new IOException(file + " is damaged. Bring it back from a copy");
             }
             return type.cast(first);
         }
@@ -152,12 +189,6 @@ final class PrivateAuthority {
         try (JcaPEMWriter pem = new JcaPEMWriter(text)) {
             pem.writeObject(content);
         }
-        Path draft = Files.createTempFile(
-                Files.createDirectories(requireNonNull(file.getParent())),
-                null,
-                null,
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-        Files.writeString(draft, text.toString(), StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Disk.replace(file, text.toString(), permissions);
     }
 }

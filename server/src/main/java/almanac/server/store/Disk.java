@@ -1,5 +1,10 @@
 package almanac.server.store;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardCopyOption;
+import static java.util.Objects.requireNonNull;
 import almanac.engine.port.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
@@ -58,14 +63,41 @@ public final class Disk {
         }
     }
 
-    static Path createFolder(Path folder) throws IOException {
+    /** Makes a folder and its parents, so that they outlast a power cut. */
+    public static Path createFolder(Path folder, FileAttribute<?>... attributes) throws IOException {
         Path parent = folder.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(folder)) {
             createFolder(parent);
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, attributes);
             sync(parent);
         }
         return folder;
+    }
+
+    /** As {@link #createFolder}, for its owner alone. One that exists stays as it is. */
+    public static Path createPrivateFolder(Path folder) throws IOException {
+        return createFolder(folder, permissions("rwx------"));
+    }
+
+    /**
+     * Gives a file its whole content or leaves it as it was, and returns once that outlasts a power cut.
+     *
+     * @param permissions such as {@code rw-------}, less what the umask takes
+     */
+    public static void replace(Path file, String text, String permissions) throws IOException {
+        Path folder = createFolder(requireNonNull(file.toAbsolutePath().getParent()));
+        Path draft = Files.createTempFile(folder, file.getFileName() + ".", ".new", permissions(permissions));
+        try {
+            Files.writeString(draft, text, StandardOpenOption.SYNC);
+            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        sync(folder);
+    }
+
+    private static FileAttribute<?> permissions(String text) {
+        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(text));
     }
 
     /** What a folder holds, in order. It is synced first: a killed process may have left entries that weren't. */
