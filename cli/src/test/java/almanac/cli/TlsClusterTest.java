@@ -23,9 +23,12 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,12 @@ class TlsClusterTest {
         config.nodes().forEach(node -> PointerService.format(config, node));
         try {
             cluster.up();
+            for (NodeConfig node : config.nodes()) {
+                assertThat(Files.getPosixFilePermissions(config.folderOf(node)))
+                        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+            }
+            assertThat(home.resolve("data/tls")).isDirectoryNotContaining("glob:**/*ca*.key");
+            assertThat(home).isDirectoryContaining("glob:**/almanac-ca-*.key");
             SSLContext trust = Authorities.in(TlsFiles.authoritiesOf(config));
             URI serving = config.nodes().getFirst().url();
             uploadEditAndLookUp(cli, connect(serving, config, trust));
@@ -92,6 +101,11 @@ class TlsClusterTest {
         cli.ok("upload acme/prices prices.csv --dir data");
         almanac.table(PRICES).patch("sku-7", Map.of("price", "9.50"));
         almanac.table(PRICES).delete("sku-8");
+        Set<PosixFilePermission> narrow = PosixFilePermissions.fromString("rw-r-----");
+        Path exported = Files.setPosixFilePermissions(cli.write("private.csv", ""), narrow);
+        cli.ok("export acme/prices -o private.csv --dir data");
+        assertThat(exported).isNotEmptyFile();
+        assertThat(Files.getPosixFilePermissions(exported)).isEqualTo(narrow);
 
         assertThat(almanac.table(PRICES).get("sku-7").row().orElseThrow()).containsEntry("price", "9.50");
         assertThat(almanac.table(PRICES).get("sku-8").row()).isEmpty();

@@ -1,10 +1,5 @@
 package almanac.cli.cluster;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.FileSystemException;
-import java.util.Set;
-import almanac.server.store.Disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -12,16 +7,21 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.store.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Tells which process, if any, owns a node's folder. A pid file outlives its process, and the number may be reused, so
@@ -94,8 +94,8 @@ public record NodeFolder(Path path) {
                 Files.setPosixFilePermissions(path, ownerOnly);
             } catch (FileSystemException notTheOwner) {
                 if (Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_EXECUTE)) {
-                    throw new ClusterException(
-                            "every user can read " + path + ", and this one can't change that. Run: chmod o-rwx " + path);
+                    throw new ClusterException("every user can read " + path
+                            + ", and this one can't change that. Run: chmod o-rwx " + path);
                 }
             }
         }

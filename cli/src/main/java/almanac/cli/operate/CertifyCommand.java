@@ -1,12 +1,12 @@
 package almanac.cli.operate;
 
-import almanac.server.config.PrivateAuthority;
 import almanac.cli.cluster.ClusterFiles;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.PrivateAuthority;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;

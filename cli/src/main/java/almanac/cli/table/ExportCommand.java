@@ -1,5 +1,7 @@
 package almanac.cli.table;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Progress;
@@ -7,14 +9,22 @@ import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.Export;
 import almanac.client.Table;
+import almanac.server.store.Disk;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,13 +85,38 @@ public final class ExportCommand extends TableCommand {
         }
         Path target = Files.exists(file) ? file.toRealPath() : file;
         Path draft = Path.of(target + ".partial-" + ProcessHandle.current().pid());
-        draft.toFile().deleteOnExit();
+        createLike(target, draft);
         try (FileOutputStream sink = new FileOutputStream(draft.toFile())) {
             long bytes = copy(export, sink, quiet);
             sink.getFD().sync();
             Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
+            Disk.sync(requireNonNull(target.toAbsolutePath().getParent()));
             return bytes;
         }
+    }
+
+    /** Nobody may open the draft, at any moment, who can't open the file that it is to replace. */
+    private static void createLike(Path target, Path draft) throws IOException {
+        Files.deleteIfExists(draft);
+        draft.toFile().deleteOnExit();
+        if (!Files.exists(target)) {
+            Files.createFile(draft);
+            return;
+        }
+        PosixFileAttributes was = Files.readAttributes(target, PosixFileAttributes.class);
+        Set<PosixFilePermission> permissions = new HashSet<>(was.permissions());
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        PosixFileAttributeView view = Files.getFileAttributeView(draft, PosixFileAttributeView.class);
+        try {
+            view.setGroup(was.group());
+            view.setOwner(was.owner());
+        } catch (FileSystemException notPermitted) {
+            if (!view.readAttributes().group().equals(was.group())) {
+                permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+            }
+        }
+        permissions.add(PosixFilePermission.OWNER_WRITE);
+        view.setPermissions(permissions);
     }
 
     private static long copy(Export export, OutputStream sink, boolean quiet) throws IOException {

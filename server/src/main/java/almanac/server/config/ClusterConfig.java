@@ -1,18 +1,15 @@
 package almanac.server.config;
 
-import almanac.server.store.Disk;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Role;
 import almanac.engine.Sha256;
+import almanac.server.store.Disk;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -74,7 +71,10 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         if (usesTls() && !settings.containsKey(TlsFiles.CERTIFICATE_SETTING)) {
             PrivateAuthority.issueMissing(this);
         }
-        Disk.replace(folder.resolve(FILE), JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, settings)) + "\n", "rw-r--r--");
+        Disk.replace(
+                folder.resolve(FILE),
+                JSON.writeValueAsString(new Stored(FORMAT_VERSION, nodes, settings)) + "\n",
+                "rw-r--r--");
     }
 
     public NodeConfig node(String id) {

@@ -1,18 +1,14 @@
 package almanac.server.config;
 
-import java.nio.file.FileSystemException;
-import java.util.Optional;
-import almanac.server.store.Disk;
 import static java.util.Objects.requireNonNull;
 
+import almanac.server.store.Disk;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -22,6 +18,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Optional;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -75,8 +72,10 @@ public final class PrivateAuthority {
             try {
                 Disk.replace(beside, Files.readString(authority.keyInside), "rw-------");
             } catch (FileSystemException e) {
-                throw new IOException("can't write " + beside + ". The CA's key must not reach other machines: move "
-                        + authority.keyInside + " out of the cluster's folder before you copy that", e);
+                throw new IOException(
+                        "can't write " + beside + ". The CA's key must not reach other machines: move "
+                                + authority.keyInside + " out of the cluster's folder before you copy that",
+                        e);
             }
             Files.delete(authority.keyInside);
             Disk.sync(requireNonNull(authority.keyInside.getParent()));
@@ -91,7 +90,9 @@ public final class PrivateAuthority {
 
     /** Named after the certificate, so that no other cluster's key takes its place. */
     private Path keyBeside() throws IOException {
-        String serial = read(certificateFile, X509CertificateHolder.class).getSerialNumber().toString(36);
+        String serial = read(certificateFile, X509CertificateHolder.class)
+                .getSerialNumber()
+                .toString(36);
         return folder.resolveSibling("almanac-ca-" + serial + ".key");
     }
 
@@ -109,7 +110,8 @@ public final class PrivateAuthority {
                 }
             }
         } catch (GeneralSecurityException | OperatorCreationException e) {
-            throw new IOException("can't make a certificate under " + authority.certificateFile + ": " + e.getMessage(), e);
+            throw new IOException(
+                    "can't make a certificate under " + authority.certificateFile + ": " + e.getMessage(), e);
         }
     }
 

@@ -1,10 +1,7 @@
 package almanac.server.store;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.StandardCopyOption;
 import static java.util.Objects.requireNonNull;
+
 import almanac.engine.port.ObjectStore;
 import java.io.EOFException;
 import java.io.IOException;
@@ -13,6 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
 
