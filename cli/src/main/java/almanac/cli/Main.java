@@ -20,6 +20,7 @@ import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Text;
 import almanac.cli.upload.UploadCommand;
 import almanac.cli.upload.UploadsCommands;
+import almanac.server.net.Addresses;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,6 +88,7 @@ public final class Main implements Runnable {
     boolean version;
 
     public static void main(String[] arguments) {
+        Addresses.shortenJavasCaches();
         boolean json = List.of(arguments).contains(Output.JSON_OPTION);
         CommandLine commands = new CommandLine(new Main())
                 // A key or a value may start with @.

@@ -99,6 +99,9 @@ final class Lane {
             Routes.Target target = route.targets.get((first + rank) % route.targets.size());
             Link link = links.get(target);
             if (link == null || link.isDueForReconnect()) {
+                if (link != null) {
+                    routes.doubtAddresses();
+                }
                 links.put(target, new Link(this, target, loop, token, tls, link != null));
             } else if (link.isReady() && !lookup.sentOn.contains(link) && !lookup.asked.contains(target)) {
                 if (!link.isOnProbation(route)) {

@@ -13,6 +13,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 
 /**
  * The placement as last fetched. A thread of its own fetches what has changed, so no lookup waits for HTTP, and the
@@ -63,6 +65,8 @@ final class Routes implements AutoCloseable {
     }
 
     private final Almanac almanac;
+    private final BiFunction<String, Integer, InetSocketAddress> nameService;
+    private final AtomicBoolean addressesInDoubt = new AtomicBoolean();
     private final Set<TableName> doubts = ConcurrentHashMap.newKeySet();
 
     private final ScheduledExecutorService thread;
@@ -70,12 +74,18 @@ final class Routes implements AutoCloseable {
     private final Map<TableName, Route> routes = new ConcurrentHashMap<>();
 
     private volatile List<Target> forwarders = List.of();
+    private List<Placement.Node> nodes = List.of();
     private Map<String, Target> copies = Map.of();
     private long refreshedAtNanos;
     private long revision;
 
     Routes(Almanac almanac) {
+        this(almanac, InetSocketAddress::new);
+    }
+
+    Routes(Almanac almanac, BiFunction<String, Integer, InetSocketAddress> nameService) {
         this.almanac = almanac;
+        this.nameService = nameService;
         refresh();
         thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("almanac-placement", true));
         thread.scheduleWithFixedDelay(this::keepCurrent, ROUND_MILLIS, ROUND_MILLIS, TimeUnit.MILLISECONDS);
@@ -95,9 +105,17 @@ final class Routes implements AutoCloseable {
         return new Route(List.of(), forwarders);
     }
 
+    /** Has the nodes' names looked up again soon, since one that can't be reached may have a new address. */
+    void doubtAddresses() {
+        addressesInDoubt.set(true);
+    }
+
     private void keepCurrent() {
         long age = System.nanoTime() - refreshedAtNanos;
         try {
+            if (addressesInDoubt.getAndSet(false)) {
+                learnNodes(nodes);
+            }
             if (age > (doubts.size() >= MANY_DOUBTS ? EARLY_REFRESH_NANOS : REFRESH_NANOS)) {
                 refresh();
             } else if (doubts.size() < MANY_DOUBTS) {
@@ -113,13 +131,13 @@ final class Routes implements AutoCloseable {
         refreshedAtNanos = System.nanoTime();
         List<TableName> asked = List.copyOf(doubts);
         Placement placement = almanac.placementSince(revision);
-        learnNodes(placement);
+        learnNodes(placement.nodes());
         Map<TableName, List<String>> changed = placement.tables();
         if (revision == 0) {
             routes.keySet().retainAll(changed.keySet());
         }
         Map<List<String>, Route> made = new HashMap<>();
-        changed.forEach((table, nodes) -> place(table, nodes, made));
+        changed.forEach((table, holders) -> place(table, holders, made));
         for (TableName table : asked) {
             if (!routes.containsKey(table)) {
                 place(table, List.of(), made);
@@ -134,24 +152,25 @@ final class Routes implements AutoCloseable {
 
     /** A table that has no copies, or doesn't exist, is left to the forwarders until it gets some. */
     private void fetch(TableName table) {
-        List<String> nodes;
+        List<String> holders;
         try {
             Placement placement = almanac.placement(table);
-            learnNodes(placement);
-            nodes = placement.tables().getOrDefault(table, List.of());
+            learnNodes(placement.nodes());
+            holders = placement.tables().getOrDefault(table, List.of());
         } catch (RefusedException unreadable) {
-            nodes = List.of();
+            holders = List.of();
         }
-        place(table, nodes, new HashMap<>());
+        place(table, holders, new HashMap<>());
         doubts.remove(table);
     }
 
-    private void learnNodes(Placement placement) {
+    private void learnNodes(List<Placement.Node> listed) {
+        nodes = listed;
         Map<String, Target> direct = new HashMap<>();
         List<Target> forwarding = new ArrayList<>();
-        for (Placement.Node node : placement.nodes()) {
+        for (Placement.Node node : listed) {
             if (node.respPort() > 0) {
-                InetSocketAddress address = new InetSocketAddress(node.url().getHost(), node.respPort());
+                InetSocketAddress address = addressOf(node);
                 boolean tls = node.url().getScheme().equals("https");
                 direct.put(node.id(), new Target(node.id(), address, tls, false));
                 forwarding.add(new Target(node.id(), address, tls, true));
@@ -163,6 +182,13 @@ final class Routes implements AutoCloseable {
             Map<List<String>, Route> made = new HashMap<>();
             routes.forEach((table, route) -> place(table, route.holders, made));
         }
+    }
+
+    /** While a name has no answer the last one stands, so an outage of the name service closes no connection. */
+    private InetSocketAddress addressOf(Placement.Node node) {
+        InetSocketAddress found = nameService.apply(node.url().getHost(), node.respPort());
+        Target known = copies.get(node.id());
+        return found.isUnresolved() && known != null ? known.address() : found;
     }
 
     /** Tables with the same holders share their lists, through {@code made}. A table stays with its copy if it can. */

@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
 import almanac.server.node.RunningNode;
 import java.io.Closeable;
@@ -17,6 +18,7 @@ public final class NodeMain {
     private NodeMain() {}
 
     public static void main(String[] arguments) {
+        Addresses.shortenJavasCaches();
         try {
             ClusterConfig cluster = ClusterFiles.read(Path.of(arguments[0]));
             run(cluster, cluster.node(arguments[1]));

@@ -56,8 +56,10 @@ final class Forwarder {
         NodeConfig node = roster.current().node(builder);
         HttpServerRequest request = exchange.request;
         String uri = request.query() == null ? request.path() : request.path() + "?" + request.query();
-        return client.request(network.request(
-                        request.method(), node.host(), node.url().getPort(), ascii(uri)))
+        return network.open(
+                        client,
+                        network.request(
+                                request.method(), node.host(), node.url().getPort(), ascii(uri)))
                 .toCompletionStage()
                 .toCompletableFuture()
                 .handleAsync(

@@ -6,18 +6,26 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetworkOptions;
+import io.vertx.core.net.SocketAddress;
+import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.MessageDigest;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The one place that sets up connections between nodes, so that all of them authenticate and encrypt in the same way. */
@@ -30,27 +38,45 @@ public final class PeerNetwork {
     private final String secret;
     private final byte[] secretBytes;
     private final @Nullable Tls tls;
+    private final Addresses addresses;
+    private final Set<String> otherHosts;
 
     /** A network without TLS, whatever the cluster uses. For tests. */
     public PeerNetwork(String secret) {
-        this(secret, null, 0);
+        this(secret, null, 0, Set.of(), InetAddress::getByName);
     }
 
     /** @throws UnsafeNetworkException if the node's certificate won't do, or it needs one and has none */
     public static PeerNetwork of(ClusterConfig cluster, NodeConfig self) throws UnknownHostException {
-        return new PeerNetwork(cluster.secret(), Tls.of(cluster, self), bulkWindowBytes(cluster));
+        return of(cluster, self, InetAddress::getByName);
+    }
+
+    static PeerNetwork of(ClusterConfig cluster, NodeConfig self, Addresses.NameService names)
+            throws UnknownHostException {
+        Set<String> otherHosts = cluster.nodes().stream()
+                .map(NodeConfig::host)
+                .filter(host -> !host.equals(self.host()))
+                .collect(Collectors.toUnmodifiableSet());
+        return new PeerNetwork(cluster.secret(), Tls.of(cluster, self), bulkWindowBytes(cluster), otherHosts, names);
     }
 
     /** For an operator's command, which calls nodes and listens on no port. */
     public static PeerNetwork forOperator(ClusterConfig cluster) {
-        return new PeerNetwork(cluster.secret(), Tls.trusting(cluster), 0);
+        return new PeerNetwork(cluster.secret(), Tls.trusting(cluster), 0, Set.of(), InetAddress::getByName);
     }
 
     private static int bulkWindowBytes(ClusterConfig cluster) {
         return (int) cluster.setting("bulk_window_kib", cluster.spansHosts() ? BULK_WINDOW_KIB : 0) << 10;
     }
 
-    private PeerNetwork(String secret, @Nullable Tls tls, int bulkWindowBytes) {
+    private PeerNetwork(
+            String secret,
+            @Nullable Tls tls,
+            int bulkWindowBytes,
+            Set<String> otherHosts,
+            Addresses.NameService names) {
+        this.addresses = new Addresses(names);
+        this.otherHosts = otherHosts;
         this.bulkWindowBytes = bulkWindowBytes;
         this.tls = tls;
         this.secret = secret;
@@ -114,7 +140,7 @@ public final class PeerNetwork {
         return options;
     }
 
-    /** A request that the other node will trust. */
+    /** A request that the other node will trust. Send it through {@link #open}. */
     public RequestOptions request(HttpMethod method, String host, int port, String uri) {
         return new RequestOptions()
                 .setMethod(method)
@@ -124,7 +150,25 @@ public final class PeerNetwork {
                 .putHeader(SECRET_HEADER, secret);
     }
 
+    /** Opens a request at its host's last known address, which Vert.x would keep for 5 minutes whatever failed. */
+    public Future<HttpClientRequest> open(HttpClient client, RequestOptions options) {
+        String host = options.getHost();
+        return client.request(options.setServer(SocketAddress.inetSocketAddress(options.getPort(), addresses.of(host))))
+                .onComplete(
+                        request -> request.response().onComplete((response, failure) -> {
+                            if (failure != null || response.statusCode() >= 400) {
+                                addresses.doubt(host);
+                            }
+                        }),
+                        _ -> addresses.doubt(host));
+    }
+
+    /** One that was meant for the node that had this address before doesn't count, or this node would be two replicas. */
     public boolean isFromNode(HttpServerRequest request) {
+        HostAndPort meant = otherHosts.isEmpty() ? null : request.authority();
+        if (meant != null && otherHosts.contains(meant.host())) {
+            return false;
+        }
         String given = request.getHeader(SECRET_HEADER);
         return given != null && MessageDigest.isEqual(secretBytes, given.getBytes(UTF_8));
     }

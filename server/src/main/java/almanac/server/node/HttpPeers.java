@@ -95,7 +95,7 @@ final class HttpPeers implements Peers {
     private void send(Link link, byte[] message, long timeoutMillis, CompletableFuture<byte[]> reply) {
         RequestOptions options = network.request(
                 HttpMethod.POST, link.node.host(), link.node.url().getPort(), PATH);
-        io.vertx.core.Future<HttpClientRequest> opening = clientOf(link).request(options);
+        io.vertx.core.Future<HttpClientRequest> opening = network.open(clientOf(link), options);
         long timer = vertx.setTimer(Math.max(1, timeoutMillis), _ -> {
             fail(link.node.id(), reply);
             opening.onSuccess(HttpClientRequest::reset);

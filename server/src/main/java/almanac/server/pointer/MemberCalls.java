@@ -71,9 +71,11 @@ final class MemberCalls implements AutoCloseable {
     }
 
     private Future<HttpClientRequest> open(NodeConfig member, String uri, long silenceMillis) {
-        return client.request(network.request(HttpMethod.POST, member.host(), requireNonNull(member.pointerPort()), uri)
-                        .setConnectTimeout(ANSWER_MILLIS)
-                        .setIdleTimeout(silenceMillis))
+        return network.open(
+                        client,
+                        network.request(HttpMethod.POST, member.host(), requireNonNull(member.pointerPort()), uri)
+                                .setConnectTimeout(ANSWER_MILLIS)
+                                .setIdleTimeout(silenceMillis))
                 // Without a handler, Vert.x logs an error for a request that is cut before it is all sent.
                 .map(request -> request.exceptionHandler(_ -> {}));
     }

@@ -173,7 +173,7 @@ final class Line {
             if (closed) {
                 throw new RejectedExecutionException();
             }
-            execute(() -> client.request(options)
+            execute(() -> network.open(client, options)
                     .onFailure(failure -> call.fail(failure.toString()))
                     .onSuccess(request -> {
                         call.request = request.exceptionHandler(failure -> call.fail(failure.toString()));

@@ -7,19 +7,25 @@ import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
+import almanac.server.store.StoreCluster;
 import io.vertx.core.Vertx;
 import io.vertx.core.file.impl.FileResolverImpl;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.Test;
@@ -105,16 +111,58 @@ class PeerNetworkTest {
                     .actualPort();
             assertThat(call(vertx, own, "127.0.0.1", port)).isEqualTo(200);
             assertThatThrownBy(() -> call(vertx, own, "localhost", port)).isInstanceOf(SSLHandshakeException.class);
+            // By now the name is known to lead to the address that the certificate is for.
+            assertThatThrownBy(() -> call(vertx, own, "localhost", port)).isInstanceOf(SSLHandshakeException.class);
             assertThatThrownBy(() -> call(vertx, foreign, "127.0.0.1", port)).isInstanceOf(SSLHandshakeException.class);
         } finally {
             vertx.close().await();
         }
     }
 
+    @Test
+    void aNodeThatMovesIsFoundAgainAndTheOneThatTookItsAddressDoesNotAnswerForIt() throws Exception {
+        ClusterConfig cluster = cluster("a", Map.of("allow_plaintext_network", "true"), "localhost", "127.0.0.3");
+        AtomicReference<String> address = new AtomicReference<>("127.0.0.1");
+        PeerNetwork caller =
+                PeerNetwork.of(cluster, cluster.nodes().getLast(), _ -> InetAddress.getByName(address.get()));
+        PeerNetwork mover = network(cluster);
+        Vertx vertx = PeerNetwork.eventLoops(1);
+        try {
+            HttpServer before = answer(vertx, mover, "127.0.0.1", 0);
+            int port = before.actualPort();
+            HttpClientAgent client = vertx.createHttpClient(caller.clientOptions());
+            Supplier<Integer> status = () -> caller.open(client, caller.request(HttpMethod.GET, "localhost", port, "/"))
+                    .compose(HttpClientRequest::send)
+                    .map(HttpClientResponse::statusCode)
+                    .otherwise(0)
+                    .await();
+            StoreCluster.await("it answers", () -> status.get() == 200);
+
+            before.close().await();
+            answer(vertx, caller, "127.0.0.1", port);
+            StoreCluster.await("the other declines", () -> status.get() == 401);
+
+            answer(vertx, mover, "127.0.0.2", port);
+            address.set("127.0.0.2");
+            StoreCluster.await("it is found again", () -> status.get() == 200);
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    private static HttpServer answer(Vertx vertx, PeerNetwork node, String address, int port) {
+        return vertx.createHttpServer(node.serverOptions(address, port))
+                .requestHandler(request -> request.response()
+                        .setStatusCode(node.isFromNode(request) ? 200 : 401)
+                        .end())
+                .listen()
+                .await();
+    }
+
     private static int call(Vertx vertx, PeerNetwork from, String host, int port) {
         HttpClientAgent client = vertx.createHttpClient(from.clientOptions().setConnectTimeout(60_000));
         try {
-            return client.request(from.request(HttpMethod.GET, host, port, "/"))
+            return from.open(client, from.request(HttpMethod.GET, host, port, "/"))
                     .compose(HttpClientRequest::send)
                     .await()
                     .statusCode();
