@@ -2,6 +2,7 @@ package almanac.engine;
 
 import almanac.format.Decoder;
 import almanac.format.Encoder;
+import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
 import almanac.format.Run;
@@ -12,6 +13,7 @@ import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueDeserializer;
@@ -24,9 +26,12 @@ public final class Cbor {
     private static final int FORMAT_VERSION = 1;
     private static final CBORMapper MAPPER = CBORMapper.builder()
             .changeDefaultVisibility(seen -> seen.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
+            // A record from an earlier release lacks the newer fields.
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .addModule(binary(FileRef.class, FileRef::encode, FileRef::decode))
             .addModule(binary(FileSet.class, FileSet::encode, FileSet::decode))
+            .addModule(binary(FileLayer.class, FileLayer::encode, FileLayer::decode))
             .addModule(binary(Run.class, Run::encode, Run::decode))
             .build();
 
@@ -49,7 +54,7 @@ public final class Cbor {
         return MAPPER.readValue(bytes, start, bytes.length - start, type);
     }
 
-    /** A hash that equal records share. */
+    /** A hash that equal records share. A new field must be left out while null, or a retry across an upgrade gets 422. */
     public static long fingerprint(Object value) {
         return Hashing.xxh3_64().hashBytesToLong(MAPPER.writeValueAsBytes(value));
     }

@@ -58,7 +58,7 @@ public record Node(
                 catalog,
                 new Claims(id, scheduler, catalog, calls),
                 files,
-                new LayerReader(scheduler, files),
+                new LayerReader(scheduler, files, settings.sizes().sliceBytes()),
                 new Snapshots(scheduler, files, settings));
     }
 

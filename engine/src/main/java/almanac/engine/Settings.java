@@ -1,6 +1,8 @@
 package almanac.engine;
 
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.quota.Limit;
+import almanac.format.Terms;
 import java.util.Map;
 
 /**
@@ -11,6 +13,7 @@ import java.util.Map;
  * @param cacheBytes for small files and filters, on each node
  * @param tenantLimits the defaults for all tenants; one that is left out has its standard value
  * @param defaultCopies how many copies a new table gets
+ * @param defaultOnClash for uploads to the tables that have no such setting
  */
 public record Settings(
         long seed,
@@ -21,7 +24,8 @@ public record Settings(
         long cacheBytes,
         Sizes sizes,
         Map<Limit, Long> tenantLimits,
-        int defaultCopies) {
+        int defaultCopies,
+        Terms.OnClash defaultOnClash) {
 
     /**
      * Thresholds that the simulation shrinks, so that tiny tables take the paths of large ones.
@@ -39,6 +43,11 @@ public record Settings(
     /** How fast a copy makes large answers for one tenant's lookups that waited or were forwarded. It grows with the heap. */
     public long largeAnswerBytesPerSecond() {
         return Math.max(cacheBytes, 32 << 20);
+    }
+
+    /** What holds where neither an upload nor its table says otherwise. */
+    public EditPolicy policy() {
+        return new EditPolicy(defaultOnClash, null, null);
     }
 
     /** The time between the cleaner's rounds, and the longest that a committer writes to one claim. */

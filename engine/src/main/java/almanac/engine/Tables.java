@@ -2,6 +2,7 @@ package almanac.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
@@ -103,12 +104,20 @@ public final class Tables {
 
     /** A null leaves that setting as it is. */
     public Placement configure(
-            TableName name, Caller caller, @Nullable Integer copies, @Nullable Boolean overwriteEdits) {
+            TableName name,
+            Caller caller,
+            @Nullable Integer copies,
+            @Nullable Boolean overwriteEdits,
+            EditPolicy policy) {
         if (copies != null && (copies < 1 || copies > MAX_COPIES)) {
             throw ErrorCode.INVALID_REQUEST.because("A table has 1 to " + MAX_COPIES + " copies.");
         }
-        Request request = Request.of(caller, new Content("configure", Arrays.asList(copies, overwriteEdits)));
-        writes.commit(name, new Operation.Configure(request, copies, overwriteEdits));
+        List<@Nullable Object> changes = new ArrayList<>(Arrays.asList(copies, overwriteEdits));
+        if (!policy.equals(EditPolicy.UNSET)) {
+            changes.add(policy);
+        }
+        Request request = Request.of(caller, new Content("configure", changes));
+        writes.commit(name, new Operation.Configure(request, copies, overwriteEdits, policy));
         node.catalog().sync();
         return node.placement(name);
     }
@@ -177,7 +186,7 @@ public final class Tables {
     /** A copy counts, since it has the rows at hand. A table without edits needs no counting. */
     private long countRows(TableName name, Table table, List<String> holders) {
         if (table.snapshot().edits().isEmpty()) {
-            return table.base().files().rows();
+            return table.base().file().rows();
         }
         for (String holder : node.members().liveFirst(holders)) {
             try {

@@ -2,49 +2,89 @@ package almanac.format;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a snapshot that edits leave alone: the columns, and the data files of the last upload.
+ * The part of a snapshot that edits leave alone: the columns, the last file, and what uploads have shown of the edits.
  *
  * @param version the commit that made this base
  * @param replacedAt the last upload, restore or drop; an upload with an older base conflicts
- * @param schema null if there is no such table, or no longer
  * @param past the bases before this one that history keeps, newest first
  * @param oldestVersion versions before this one lost their base
  */
-public record Base(
-        long version, long replacedAt, @Nullable Schema schema, FileSet files, List<Past> past, long oldestVersion) {
-    public static final Base NONE = new Base(0, 0, null, FileSet.EMPTY, List.of(), 0);
-    private static final int FORMAT_VERSION = 1;
+public record Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
+    public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
+    private static final int FORMAT_VERSION = 2;
 
-    /** An earlier base: its first version, the owner of its objects (0 if none), and the revision that ended it. */
-    public record Past(long version, long owner, long endRevision) {}
+    /** An earlier base: its first version, the uploads that own its objects, and the revision that ended it. */
+    public record Past(long version, List<Long> owners, long endRevision) {}
 
-    /** The upload that wrote this base's objects, or 0 if it has none of its own. */
-    public long owner() {
-        return !files.isEmpty() && files.files().getFirst().address() instanceof Address.Stored stored
-                ? stored.owner()
-                : 0;
+    public sealed interface Content {}
+
+    /**
+     * @param notes runs of {@link Notes}, oldest first
+     * @param renames those that its upload made, which an undo takes back
+     */
+    public record Live(Schema schema, FileLayer file, List<Run> notes, List<Rename> renames) implements Content {
+        public static Live empty(Schema schema) {
+            return new Live(schema, FileLayer.EMPTY, List.of(), List.of());
+        }
+    }
+
+    /** There is no such table, or no longer. {@code settings} are those that it had, for a restore. */
+    public record Dropped(byte[] settings) implements Content {}
+
+    /** Null if there is no such table. */
+    public @Nullable Schema schema() {
+        return content instanceof Live live ? live.schema() : null;
+    }
+
+    public FileLayer file() {
+        return content instanceof Live live ? live.file() : FileLayer.EMPTY;
+    }
+
+    public List<Run> notes() {
+        return content instanceof Live live ? live.notes() : List.of();
+    }
+
+    /** Every file that it names. */
+    public List<FileRef> files() {
+        List<FileRef> files = new ArrayList<>(file().files());
+        notes().forEach(run -> files.addAll(run.files()));
+        return files;
+    }
+
+    /** The uploads that wrote the objects of its file. */
+    public List<Long> owners() {
+        return file().files().stream()
+                .map(file -> file.address() instanceof Address.Stored stored ? stored.owner() : 0L)
+                .filter(owner -> owner != 0)
+                .distinct()
+                .toList();
     }
 
     /** The base of a table that is made empty at a version. */
     public Base create(long atVersion, Schema columns) {
-        return new Base(atVersion, replacedAt, columns, FileSet.EMPTY, past, oldestFrom(atVersion));
+        return new Base(atVersion, replacedAt, Live.empty(columns), past, oldestFrom(atVersion));
     }
 
-    /** The base after an upload, a restore or (without a schema) a drop. It remembers {@code keep} earlier ones. An empty base needs nothing kept, so it displaces none. */
-    public Base replace(long atVersion, long revision, @Nullable Schema columns, FileSet data, int keep) {
+    /**
+     * The base after an upload, a restore or a drop. It remembers {@code keep} earlier ones. An empty base needs nothing
+     * kept, so it displaces none.
+     */
+    public Base replace(long atVersion, long revision, Content next, int keep) {
         List<Past> earlier = new ArrayList<>(past);
-        if (!files.isEmpty()) {
-            earlier.addFirst(new Past(version, owner(), revision));
+        if (!file().files().isEmpty()) {
+            earlier.addFirst(new Past(version, owners(), revision));
         }
         long oldest = oldestFrom(atVersion);
         while (earlier.size() > keep) {
             earlier.removeLast();
             oldest = earlier.isEmpty() ? atVersion : earlier.getLast().version();
         }
-        return new Base(atVersion, atVersion, columns, data, List.copyOf(earlier), oldest);
+        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldest);
     }
 
     /** A name's history begins with its first base, which after a recovery is not at version 1. */
@@ -52,31 +92,67 @@ public record Base(
         return version == 0 ? nextVersion : oldestVersion;
     }
 
-    public Base withFiles(FileSet moved) {
-        return new Base(version, replacedAt, schema, moved, past, oldestVersion);
+    /** The same base with files at other addresses. Notes move first, so that what copies need lies together. */
+    public Base move(UnaryOperator<FileRef> noteFiles, UnaryOperator<FileRef> dataFiles) {
+        if (!(content instanceof Live live)) {
+            return this;
+        }
+        List<Run> notes = live.notes().stream().map(run -> run.map(noteFiles)).toList();
+        Live moved = new Live(live.schema(), live.file().map(dataFiles), notes, live.renames());
+        return new Base(version, replacedAt, moved, past, oldestVersion);
     }
 
     public FileRef encode() {
         Encoder out = new Encoder().number(FORMAT_VERSION).number(version).number(replacedAt);
-        out.flag(schema != null);
-        if (schema != null) {
-            schema.encode(out);
+        switch (content) {
+            case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
+            case Live live -> {
+                live.schema().encode(out.flag(true));
+                live.file().encode(out);
+                out.list(live.notes(), Run::encode);
+                out.list(live.renames(), (rename, to) -> to.text(rename.from()).text(rename.to()));
+            }
         }
-        files.encode(out);
         out.list(
                 past,
-                (base, to) -> to.number(base.version()).number(base.owner()).number(base.endRevision()));
+                (base, to) -> to.number(base.version())
+                        .list(base.owners(), (owner, owners) -> owners.number(owner))
+                        .number(base.endRevision()));
         return FileRef.seal(out.number(oldestVersion));
     }
 
     public static Base decode(byte[] file) {
+        if (file[0] == 1) {
+            return decodeFormat1(new Decoder(file, 1));
+        }
         Decoder in = new Decoder(file).expectFormat(FORMAT_VERSION, "a base");
         return new Base(
                 in.number(),
                 in.number(),
-                in.flag() ? Schema.decode(in) : null,
-                FileSet.decode(in),
-                in.list(from -> new Past(from.number(), from.number(), from.number())),
+                in.flag()
+                        ? new Live(
+                                Schema.decode(in),
+                                FileLayer.decode(in),
+                                in.list(Run::decode),
+                                in.list(from -> new Rename(from.text(), from.text())))
+                        : new Dropped(in.bytes()),
+                in.list(from -> new Past(from.number(), from.list(Decoder::number), from.number())),
+                in.number());
+    }
+
+    private static Base decodeFormat1(Decoder in) {
+        long version = in.number();
+        long replacedAt = in.number();
+        Schema schema = in.flag() ? Schema.decode(in) : null;
+        FileLayer file = new FileLayer(FileSet.decode(in), false);
+        return new Base(
+                version,
+                replacedAt,
+                schema == null ? NONE.content() : new Live(schema, file, List.of(), List.of()),
+                in.list(from -> new Past(
+                        from.number(),
+                        Stream.of(from.number()).filter(owner -> owner != 0).toList(),
+                        from.number())),
                 in.number());
     }
 }

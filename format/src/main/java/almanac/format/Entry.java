@@ -2,82 +2,107 @@ package almanac.format;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key's state in the edit layer: the whole row, and the versions that wrote it.
+ * The <em>places</em> of one key that edits hold: the row's presence or absence, and some of its cells. Every other
+ * place follows the file. {@link EntryBytes} has the stored form. Nobody changes the arrays.
  *
- * @param version the last edit of the row
- * @param wholeVersion the last put or delete, or 0 if the row came from a file and was only patched
- * @param cellVersions for each cell, the edit that wrote it, or 0 if a file did
- * @param cells null for a deletion
+ * @param version the last edit of the key
+ * @param rowVersion the put that holds the presence, the first of an unbroken series of deletions, or the last clear
+ * @param cellVersions for each cell, the edit that holds it, or 0
+ * @param cells null where the file's cell shows. A row that the file lacks keeps copies here of those that aren't held
  */
-public record Entry(
-        long version,
-        long wholeVersion,
-        List<Long> cellVersions,
-        @Nullable List<String> cells) {
-    public static Entry put(long version, List<String> cells) {
-        return new Entry(version, version, Collections.nCopies(cells.size(), version), cells);
+public record Entry(long version, Presence presence, long rowVersion, long[] cellVersions, byte[] @Nullable [] cells) {
+
+    public enum Presence {
+        /** The row is there if the file has it, or if any of its cells is held. */
+        FREE,
+        PRESENT,
+        ABSENT
     }
 
-    public static Entry delete(long version) {
-        return new Entry(version, version, List.of(), null);
+    public static Entry put(long version, Row row) {
+        long[] versions = new long[row.cells().length];
+        Arrays.fill(versions, version);
+        return new Entry(version, Presence.PRESENT, version, versions, row.cells());
     }
 
-    /** The version of a stored entry, without decoding the rest. */
-    public static long versionAt(byte[] stored, int offset) {
-        Decoder in = new Decoder(stored, offset);
-        in.number();
-        return in.number();
+    /** {@code sinceVersion} is the first of the deletions that this one repeats, or its own. */
+    public static Entry delete(long version, long sinceVersion, int cellCount) {
+        return new Entry(version, Presence.ABSENT, sinceVersion, new long[cellCount], new byte[cellCount][]);
     }
 
-    /** This row with some cells, given by position, set at a version. */
-    public Entry patch(long patchVersion, Map<Integer, String> changes) {
-        List<String> patched = new ArrayList<>(requireNonNull(cells));
-        List<Long> versions = new ArrayList<>(cellVersions);
+    /** Holds nothing. At version 0, it stands for a key without an entry. */
+    public static Entry clear(long version, int cellCount) {
+        return new Entry(version, Presence.FREE, version, new long[cellCount], new byte[cellCount][]);
+    }
+
+    /** This entry with some cells, given by position, held from a version on. */
+    public Entry patch(long patchVersion, Map<Integer, byte[]> changes) {
+        byte[][] patched = cells.clone();
+        long[] versions = cellVersions.clone();
         changes.forEach((cell, value) -> {
-            patched.set(cell, value);
-            versions.set(cell, patchVersion);
+            patched[cell] = value;
+            versions[cell] = patchVersion;
         });
-        return new Entry(patchVersion, wholeVersion, versions, patched);
+        return new Entry(patchVersion, presence, rowVersion, versions, patched);
     }
 
-    public Layer.Kind kind() {
-        return cells == null ? Layer.Kind.DELETES : Layer.Kind.INSERTS;
+    /** The last put, delete or clear, or 0. */
+    public long rowEditedAt() {
+        return presence == Presence.ABSENT ? version : rowVersion;
     }
 
-    /** The length of the versions, the versions (cells only where they differ from the whole), then the cells. */
-    public byte[] encode() {
-        Encoder versions = new Encoder(24).number(version).number(version - wholeVersion);
-        for (int cell = 0; cell < cellVersions.size(); cell++) {
-            if (cellVersions.get(cell) != wholeVersion) {
-                versions.number(cell).number(cellVersions.get(cell));
+    public boolean holds(int cell) {
+        return cellVersions[cell] > 0;
+    }
+
+    public boolean holdsAnything() {
+        for (long cellVersion : cellVersions) {
+            if (cellVersion > 0) {
+                return true;
             }
         }
-        Encoder out = new Encoder(64).bytes(versions.toBytes());
-        if (cells != null) {
-            cells.forEach(out::text);
-        }
-        return out.toBytes();
+        return presence != Presence.FREE;
     }
 
-    static Entry decode(byte[] stored, boolean deleted, int cellCount) {
-        Decoder in = new Decoder(stored);
-        int cellsStart = in.count() + in.position();
-        long version = in.number();
-        if (deleted) {
-            return delete(version);
+    /** Whether it is a row by itself, whatever the file has. */
+    public boolean isWhole() {
+        for (byte[] cell : cells) {
+            if (cell == null) {
+                return false;
+            }
         }
-        long wholeVersion = version - in.number();
-        List<Long> versions = new ArrayList<>(Collections.nCopies(cellCount, wholeVersion));
-        while (in.position() < cellsStart) {
-            versions.set(in.count(), in.number());
+        return presence != Presence.ABSENT && holdsAnything();
+    }
+
+    /** The table's row, given the file's. */
+    public @Nullable Row over(@Nullable Row file) {
+        if (isWhole()) {
+            return new Row(cells);
         }
-        return new Entry(version, wholeVersion, versions, Cells.decode(stored, cellsStart, stored.length));
+        return presence == Presence.ABSENT || file == null ? null : new Row(filledFrom(file).cells);
+    }
+
+    /** With copies of a row's cells wherever it has none. */
+    Entry filledFrom(Row row) {
+        byte[][] filled = cells.clone();
+        for (int cell = 0; cell < filled.length; cell++) {
+            filled[cell] = filled[cell] != null ? filled[cell] : row.cells()[cell];
+        }
+        return new Entry(version, presence, rowVersion, cellVersions, filled);
+    }
+
+    /** The value of a cell that is held. */
+    public byte[] cell(int cell) {
+        return requireNonNull(cells[cell]);
+    }
+
+    public Value encode() {
+        return new Value(
+                presence == Presence.ABSENT ? Layer.Kind.DELETES : Layer.Kind.INSERTS, EntryBytes.encode(this));
     }
 }

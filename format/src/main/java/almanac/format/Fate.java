@@ -1,6 +1,5 @@
 package almanac.format;
 
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -8,23 +7,26 @@ import org.jspecify.annotations.Nullable;
  * What an upload did to an edited row, as its report lists it. The cells are in the upload's columns.
  *
  * @param rebased edited after the base
- * @param kept edited earlier, and kept although the file differs
- * @param overwritten edited earlier, and now changed by the file
+ * @param kept an earlier edit makes it differ from the file
+ * @param clashed an earlier edit clashed, whichever side won
+ * @param overwritten the upload changed a place that an earlier edit held, other than by settling it
  */
 public record Fate(
         boolean rebased,
         boolean kept,
+        boolean clashed,
         boolean overwritten,
-        @Nullable List<String> before,
-        @Nullable List<String> after) {
+        @Nullable Row before,
+        @Nullable Row after) {
 
     public boolean isWorthReporting() {
-        return rebased || kept || overwritten;
+        return rebased || kept || clashed || overwritten;
     }
 
     /** As a value in a run: it starts like an {@link Entry}, with a version of 0. */
     public Value encode() {
-        Encoder out = new Encoder().number(1).number(0).flag(rebased).flag(kept).flag(overwritten);
+        Encoder out = new Encoder().number(1).number(0);
+        out.flag(rebased).number((kept ? 1 : 0) | (clashed ? 2 : 0)).flag(overwritten);
         encodeRow(before, out);
         boolean unchanged = Objects.equals(before, after);
         out.flag(unchanged);
@@ -37,20 +39,21 @@ public record Fate(
     public static Fate decode(Value value) {
         Decoder in = new Decoder(value.bytes(), 2);
         boolean rebased = in.flag();
-        boolean kept = in.flag();
+        int earlier = in.count();
         boolean overwritten = in.flag();
-        List<String> before = decodeRow(in);
-        return new Fate(rebased, kept, overwritten, before, in.flag() ? before : decodeRow(in));
+        Row before = decodeRow(in);
+        Row after = in.flag() ? before : decodeRow(in);
+        return new Fate(rebased, (earlier & 1) != 0, (earlier & 2) != 0, overwritten, before, after);
     }
 
-    private static void encodeRow(@Nullable List<String> cells, Encoder out) {
-        out.flag(cells != null);
-        if (cells != null) {
-            out.list(cells, (cell, to) -> to.text(cell));
+    private static void encodeRow(@Nullable Row row, Encoder out) {
+        out.flag(row != null);
+        if (row != null) {
+            row.write(out.number(row.cells().length));
         }
     }
 
-    private static @Nullable List<String> decodeRow(Decoder in) {
-        return in.flag() ? in.list(Decoder::text) : null;
+    private static @Nullable Row decodeRow(Decoder in) {
+        return in.flag() ? Row.read(in, in.count()) : null;
     }
 }

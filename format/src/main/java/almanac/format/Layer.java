@@ -1,6 +1,6 @@
 package almanac.format;
 
-/** One set of files in a stack. The merge rule: of the layers that hold a key, the newest alone decides its row. */
+/** One set of files in a stack. The merge rule: of the edits' layers that hold a key the newest decides, and it is laid over the file's row. */
 public record Layer(Kind kind, FileSet files) {
     public enum Kind {
         /** Data files of an upload. A value is the row's cells. */
@@ -9,6 +9,11 @@ public record Layer(Kind kind, FileSet files) {
         INSERTS,
         /** A value is an {@link Entry} without cells. */
         DELETES;
+
+        /** Whether it is a part of the file, and not of the edits. */
+        public boolean isOfFile() {
+            return this == BASE;
+        }
 
         /** Only a base goes without filters: it comes last, and most keys that get there are in it. */
         public boolean filtered() {

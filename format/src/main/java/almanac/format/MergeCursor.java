@@ -1,5 +1,7 @@
 package almanac.format;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,6 +14,11 @@ public final class MergeCursor {
 
     private int live;
     private final Input current = new Input(new Fragment(Layer.Kind.BASE, new byte[0]), 0);
+
+    /** The file's record of the current key, if {@link #isInFile}. */
+    private final Input inFile = new Input(current.fragment, 0);
+
+    private boolean isInFile;
 
     /** The fragments come newest first. */
     public MergeCursor(List<Fragment> fragments, KeyHash keyHash, Slice slice) {
@@ -32,24 +39,41 @@ public final class MergeCursor {
             return false;
         }
         current.copyFrom(inputs[0]);
+        isInFile = false;
         do {
+            if (!isInFile && inputs[0].fragment.kind().isOfFile()) {
+                isInFile = true;
+                inFile.copyFrom(inputs[0]);
+            }
             advanceFirst();
         } while (live > 0 && compareKeys(inputs[0], current) == 0);
         return true;
     }
 
-    /** Like {@link #next}, but passes over deleted keys. */
+    /** Like {@link #next}, but passes over keys that have no row. */
     public boolean nextRow() {
         while (next()) {
-            if (kind() != Layer.Kind.DELETES) {
+            boolean needsFile = kind() == Layer.Kind.INSERTS && !EntryBytes.isWhole(bytes(), current.valueStart);
+            if (needsFile ? isInFile : kind() != Layer.Kind.DELETES) {
                 return true;
             }
         }
         return false;
     }
 
+    /** The stored cells of the row that {@link #nextRow} found. */
+    public byte[] cells() {
+        Value value = value();
+        return requireNonNull(value.cellsOver(value.needsFile() ? inFile.value().bytes() : null));
+    }
+
     public int recordBytes() {
         return current.end - current.start;
+    }
+
+    /** At least as many bytes as {@link #cells} has. */
+    public int rowBytes() {
+        return recordBytes() + (isInFile && !kind().isOfFile() ? inFile.end - inFile.start : 0);
     }
 
     public long hash() {
@@ -65,12 +89,20 @@ public final class MergeCursor {
     }
 
     public Value value() {
-        return new Value(kind(), Arrays.copyOfRange(bytes(), current.valueStart, current.end));
+        return current.value();
+    }
+
+    /** Negative if the current key comes before that one. */
+    public int compareTo(Key key) {
+        return current.hash != key.hash()
+                ? Long.compareUnsigned(current.hash, key.hash())
+                : Arrays.compareUnsigned(
+                        bytes(), current.keyStart, current.valueStart, key.bytes(), 0, key.bytes().length);
     }
 
     /** The version of an edit's entry, or the revision of an outcome. */
     public long version() {
-        return Entry.versionAt(bytes(), current.valueStart);
+        return EntryBytes.versionAt(bytes(), current.valueStart);
     }
 
     void copyTo(KeyedFileBuffer file) {
@@ -142,6 +174,10 @@ public final class MergeCursor {
         Input(Fragment fragment, int age) {
             this.fragment = fragment;
             this.age = age;
+        }
+
+        Value value() {
+            return new Value(fragment.kind(), Arrays.copyOfRange(fragment.bytes(), valueStart, end));
         }
 
         void copyFrom(Input other) {

@@ -17,6 +17,10 @@ final class Probe {
     private final int maxBytes;
     private final long[] hashes;
     private final long[] spans;
+
+    /** For each key whose entry needs the file's row, the span of that entry. Null until there is one. */
+    private long @Nullable [] partial;
+
     private byte[] cells;
     private int size;
 
@@ -43,11 +47,11 @@ final class Probe {
             int count = layer.sift(hashes, masks, candidates);
             for (int candidate = 0; candidate < count && size <= maxBytes; candidate++) {
                 int index = candidates[candidate];
-                if (spans[index] == UNDECIDED) {
+                if (spans[index] == UNDECIDED && (partial == null || partial[index] == 0)) {
                     KeyedFile file = layer.fileFor(hashes[index]);
                     long entry = find(file, file.bucketSpan(hashes[index]), index);
                     if (entry != KeyedFile.ABSENT) {
-                        spans[index] = layer.kind() == Layer.Kind.DELETES ? KeyedFile.ABSENT : keep(cellsOf(entry));
+                        takeEntry(index, layer.kind(), entry);
                     }
                 }
             }
@@ -73,7 +77,7 @@ final class Probe {
         for (int index = 0; index < count && size <= maxBytes; index++) {
             if (spans[index] == UNDECIDED) {
                 long value = find(base.fileFor(hashes[index]), buckets[index], index);
-                spans[index] = value == KeyedFile.ABSENT ? value : keep(value);
+                takeFileRow(index, value);
             }
         }
     }
@@ -101,19 +105,42 @@ final class Probe {
         spans[files.length] += sum;
     }
 
-    private long find(KeyedFile file, long bucket, int index) {
-        int end = Math.addExact(size, KeyedFile.length(bucket));
+    private void takeEntry(int index, Layer.Kind kind, long entry) {
+        int start = KeyedFile.start(entry);
+        if (kind == Layer.Kind.DELETES) {
+            spans[index] = KeyedFile.ABSENT;
+        } else if (EntryBytes.isWhole(cells, start)) {
+            int cellsStart = EntryBytes.cellsAt(cells, start);
+            spans[index] = keep(KeyedFile.span(cellsStart, start + KeyedFile.length(entry) - cellsStart));
+        } else {
+            partial = partial != null ? partial : new long[hashes.length];
+            partial[index] = keep(entry);
+        }
+    }
+
+    private void takeFileRow(int index, long row) {
+        if (row == KeyedFile.ABSENT || partial == null || partial[index] == 0) {
+            spans[index] = row == KeyedFile.ABSENT ? row : keep(row);
+            return;
+        }
+        int rowEnd = KeyedFile.start(row) + KeyedFile.length(row);
+        reserve(rowEnd + KeyedFile.length(row) + KeyedFile.length(partial[index]));
+        int end = EntryBytes.overlay(
+                cells, KeyedFile.start(partial[index]), cells, KeyedFile.start(row), rowEnd, cells, rowEnd);
+        spans[index] = keep(KeyedFile.span(rowEnd, end - rowEnd));
+    }
+
+    private void reserve(int end) {
         if (end > cells.length) {
             cells = Arrays.copyOf(cells, Math.max(end, 2 * size + FIRST_BUCKET_BYTES));
         }
-        file.copyBucket(hashes[index], bucket, cells, size);
-        return KeyedFile.search(cells, size, end, keys.bytes(), keys.start(index), keys.length(index));
     }
 
-    private long cellsOf(long entry) {
-        long versions = KeyedFile.varint(cells, KeyedFile.start(entry));
-        int start = KeyedFile.start(versions) + KeyedFile.length(versions);
-        return KeyedFile.span(start, KeyedFile.start(entry) + KeyedFile.length(entry) - start);
+    private long find(KeyedFile file, long bucket, int index) {
+        int end = Math.addExact(size, KeyedFile.length(bucket));
+        reserve(end);
+        file.copyBucket(hashes[index], bucket, cells, size);
+        return KeyedFile.search(cells, size, end, keys.bytes(), keys.start(index), keys.length(index));
     }
 
     private long keep(long found) {

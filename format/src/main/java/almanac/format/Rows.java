@@ -1,5 +1,6 @@
 package almanac.format;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,10 @@ public record Rows(byte[] bytes, long[] spans) {
 
     public int end(int index) {
         return start(index) + KeyedFile.length(spans[index]);
+    }
+
+    public byte @Nullable [] stored(int index) {
+        return found(index) ? Arrays.copyOfRange(bytes, start(index), end(index)) : null;
     }
 
     public @Nullable List<String> cells(int index) {

@@ -12,16 +12,16 @@ public final class RunBuffer {
     private long newest;
 
     /** The files of one partition. Either may have no rows. */
-    public record Partition(FileRef inserts, FileRef deletes) {}
+    public record Partition(FileRef inserts, FileRef deletes, long newest) {}
 
     public void add(Key key, Entry entry) {
-        add(key, new Value(entry.kind(), entry.encode()));
+        add(key, entry.encode());
     }
 
     /** The value starts as an {@link Entry} does: a length, then a version. */
     public void add(Key key, Value value) {
         bufferFor(value.kind()).add(key, value.bytes());
-        newest = Math.max(newest, Entry.versionAt(value.bytes(), 0));
+        newest = Math.max(newest, EntryBytes.versionAt(value.bytes(), 0));
     }
 
     /** Adds the rest of a cursor's records, as far as they pass the test. */
@@ -37,7 +37,7 @@ public final class RunBuffer {
 
     /** Returns the files of what was added since the last call. */
     public Partition take(int partitionBits) {
-        return new Partition(inserts.take(partitionBits, true), deletes.take(partitionBits, true));
+        return new Partition(inserts.take(partitionBits, true), deletes.take(partitionBits, true), newest);
     }
 
     /** Everything that was added, as one small run in memory. */
@@ -45,8 +45,12 @@ public final class RunBuffer {
         return toRun(List.of(take(0)));
     }
 
-    /** Joins all the partitions that were taken. */
-    public Run toRun(List<Partition> partitions) {
+    /** Joins all the partitions of a run. */
+    public static Run toRun(List<Partition> partitions) {
+        long newest = 0;
+        for (Partition partition : partitions) {
+            newest = Math.max(newest, partition.newest());
+        }
         return new Run(setOf(partitions, Partition::inserts), setOf(partitions, Partition::deletes), newest);
     }
 

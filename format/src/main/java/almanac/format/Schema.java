@@ -56,6 +56,15 @@ public record Schema(List<String> columns, int keyIndex) {
         return columns.stream().filter(column -> indexOf(names, column) < 0).toList();
     }
 
+    /** With each column that a rename names under its new name. The renames happen together. */
+    public Schema renamed(List<Rename> renames) {
+        List<String> names = new ArrayList<>(columns);
+        for (Rename rename : renames) {
+            names.set(indexOf(columns, rename.from()), rename.to());
+        }
+        return new Schema(names, keyIndex);
+    }
+
     public int cellCount() {
         return columns.size() - 1;
     }

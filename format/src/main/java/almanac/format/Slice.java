@@ -1,6 +1,7 @@
 package almanac.format;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One of 2^{@code bits} equal ranges of the hash. Large tables are read a slice at a time, in bounded memory. */
 public record Slice(int bits, int index) {
@@ -36,5 +37,13 @@ public record Slice(int bits, int index) {
 
     public boolean isLast() {
         return lastHash() == -1L;
+    }
+
+    /** The slices with at least as many bits that make up this one, in order. */
+    public List<Slice> split(int finerBits) {
+        int more = Math.max(0, finerBits - bits);
+        return IntStream.range(0, 1 << more)
+                .mapToObj(part -> new Slice(bits + more, index << more | part))
+                .toList();
     }
 }

@@ -25,7 +25,7 @@ public record Snapshot(
         long purgedThrough,
         Commit commit,
         List<Link> links) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int LINK_STRIDE_BITS = 5;
     private static final int TOP_LINK_LEVEL = 4;
 
@@ -101,7 +101,8 @@ public record Snapshot(
     }
 
     public static Snapshot decode(byte[] file) {
-        Decoder in = new Decoder(file).expectFormat(FORMAT_VERSION, "a snapshot");
+        // Format 1 has the same fields. It differs in that no entry of its runs leaves a cell to the file.
+        Decoder in = new Decoder(file).expectFormat(file[0] == 1 ? 1 : FORMAT_VERSION, "a snapshot");
         return new Snapshot(
                 in.number(),
                 in.number(),

@@ -6,12 +6,10 @@ import java.util.List;
 
 /** A snapshot together with its base. */
 public record Table(Snapshot snapshot, Base base) {
-    /** The stack of some runs, listed oldest first, on top of data files. */
-    public static List<Layer> layers(List<Run> edits, FileSet data) {
+    /** The stack of some runs, listed oldest first, on top of a file. */
+    public static List<Layer> layers(List<Run> edits, FileLayer file) {
         List<Layer> layers = Run.layers(edits);
-        if (!data.isEmpty()) {
-            layers.add(new Layer(Layer.Kind.BASE, data));
-        }
+        layers.addAll(file.layers());
         return layers;
     }
 
@@ -34,10 +32,10 @@ public record Table(Snapshot snapshot, Base base) {
 
     /** The size of its data files and edits, which is what a copy holds. */
     public long bytes() {
-        return base.files().bytes() + Run.bytes(snapshot.edits());
+        return base.file().bytes() + Run.bytes(snapshot.edits());
     }
 
     public List<Layer> layers() {
-        return layers(snapshot.edits(), base.files());
+        return layers(snapshot.edits(), base.file());
     }
 }

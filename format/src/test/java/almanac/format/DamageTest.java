@@ -133,7 +133,7 @@ class DamageTest {
         MergeCursor cursor = new MergeCursor(
                 open.stream().map(layer -> layer.fragment(slice)).toList(), HASH, slice);
         while (cursor.nextRow()) {
-            rows.put(cursor.key().text(), Cells.decode(cursor.value().cells()));
+            rows.put(cursor.key().text(), Cells.decode(cursor.cells()));
         }
         return rows;
     }
@@ -154,7 +154,7 @@ class DamageTest {
         }
         return Table.layers(
                 List.of(Stacks.run(older, 2, HASH, 0), Stacks.run(newer, 3, HASH, 0)),
-                Stacks.data(base, HASH, 1, false));
+                new FileLayer(Stacks.data(base, HASH, 1, false), true));
     }
 
     private static List<byte[]> files(List<Layer> layers) {

@@ -1,5 +1,6 @@
 package almanac.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,22 +48,33 @@ class EncodingsTest {
     @Property(seed = "2", tries = 300)
     void entryComesBackWithTheVersionOfEachCell(
             @ForAll("cells") List<String> cells,
-            @ForAll @LongRange(max = 1L << 50) long version,
+            @ForAll @LongRange(min = 1, max = 1L << 50) long version,
+            @ForAll boolean put,
             @ForAll @Size(max = 4) List<@IntRange(max = 7) Integer> patches) {
-        Entry entry = Entry.put(version, cells);
+        Row file = Row.of(cells);
+        Entry entry = put ? Entry.put(version, file) : Entry.clear(version, cells.size());
         for (int cell : patches) {
-            entry = entry.patch(entry.version() + 100, cell < cells.size() ? Map.of(cell, "patched") : Map.of());
+            entry = entry.patch(
+                    entry.version() + 100, cell < cells.size() ? Map.of(cell, "patched".getBytes(UTF_8)) : Map.of());
         }
-        Value value = new Value(entry.kind(), entry.encode());
-        assertThat(value.entry(cells.size())).isEqualTo(entry);
-        assertThat(Cells.decode(value.cells())).isEqualTo(entry.cells());
-        assertThat(Entry.versionAt(value.bytes(), 0)).isEqualTo(entry.version());
+        Value value = entry.encode();
+
+        assertThat(value.entry(cells.size(), file)).usingRecursiveComparison().isEqualTo(entry);
+        assertThat(Cells.decode(value.cellsOver(Cells.encode(cells))))
+                .isEqualTo(entry.over(file).texts());
+        assertThat(EntryBytes.versionAt(value.bytes(), 0)).isEqualTo(entry.version());
     }
 
     @Property(seed = "3", tries = 200)
     void fateComesBack(
             @ForAll("cells") List<String> before, @ForAll("cells") List<String> after, @ForAll boolean kept) {
-        Fate fate = new Fate(!kept, kept, !kept, before.isEmpty() ? null : before, kept ? before : after);
+        Fate fate = new Fate(
+                !kept,
+                kept,
+                after.isEmpty(),
+                !kept,
+                before.isEmpty() ? null : Row.of(before),
+                Row.of(kept ? before : after));
         assertThat(Fate.decode(fate.encode())).isEqualTo(fate);
     }
 
@@ -81,8 +93,16 @@ class EncodingsTest {
         Schema schema = new Schema(List.of("a", "id"), 1);
         Base base = Base.NONE
                 .create(1, schema)
-                .replace(2, number, schema, run.inserts(), 1)
-                .replace(3, number, null, run.deletes(), 1);
+                .replace(2, number, new Base.Live(schema, new FileLayer(run.inserts(), false), List.of(), List.of()), 1)
+                .replace(
+                        3,
+                        number,
+                        new Base.Live(
+                                schema,
+                                new FileLayer(run.deletes(), true),
+                                List.of(run),
+                                List.of(new Rename("b", "a"))),
+                        1);
         assertThat(Snapshot.decode(Stacks.bytes(snapshot.encode()))).isEqualTo(snapshot);
         assertThat(Base.decode(Stacks.bytes(base.encode()))).isEqualTo(base);
     }

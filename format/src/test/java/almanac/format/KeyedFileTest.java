@@ -38,7 +38,7 @@ class KeyedFileTest {
             Key key = Stacks.key(hash, text);
             KeyedFile file = KeyedFile.of(Stacks.bytes(files.fileFor(key.hash())));
             byte[] value = file.get(key.hash(), key.bytes());
-            assertThat(value == null ? null : Cells.decode(value).getFirst()).isEqualTo(rows.get(text));
+            assertThat(value == null ? null : Cells.decode(value).getLast()).isEqualTo(rows.get(text));
             assertThat(!filtered
                             || value == null
                             || (FileLayout.filterMask(key.hash()) & ~file.filterWord(key.hash())) == 0)

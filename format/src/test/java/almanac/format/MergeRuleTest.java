@@ -18,7 +18,7 @@ import net.jqwik.api.constraints.IntRange;
 
 /** Lookups, scans and merges of a stack of layers all agree with a plain map. */
 class MergeRuleTest {
-    record Stack(KeyHash hash, FileSet data, List<Run> runs, Map<String, String> rows, List<String> everyKey) {}
+    record Stack(KeyHash hash, FileLayer data, List<Run> runs, Map<String, String> rows, List<String> everyKey) {}
 
     @Provide
     Arbitrary<Stack> stacks() {
@@ -31,15 +31,23 @@ class MergeRuleTest {
                     List<Run> runs = new ArrayList<>();
                     for (Map<String, String> edit : edits) {
                         Map<String, String> change = new TreeMap<>(edit);
-                        change.replaceAll((_, value) -> random.nextInt(3) == 0 ? "" : value);
-                        change.forEach((key, value) -> rows.compute(key, (_, _) -> value.isEmpty() ? null : value));
+                        change.replaceAll((key, value) -> switch (random.nextInt(5)) {
+                            case 0 -> "";
+                            case 1 -> "clear";
+                            case 2 -> base.containsKey(key) ? "patch" + value : value;
+                            default -> value;
+                        });
+                        change.forEach((key, value) -> rows.compute(
+                                key, (_, _) -> value.isEmpty() ? null : value.equals("clear") ? base.get(key) : value));
                         everyKey.addAll(change.keySet());
                         runs.add(Stacks.run(change, runs.size() + 1, hash, random.nextInt(3)));
                     }
                     everyKey.add("never written");
                     return new Stack(
                             hash,
-                            base.isEmpty() ? FileSet.EMPTY : Stacks.data(base, hash, random.nextInt(3), false),
+                            base.isEmpty()
+                                    ? FileLayer.EMPTY
+                                    : new FileLayer(Stacks.data(base, hash, random.nextInt(3), false), true),
                             runs,
                             rows,
                             everyKey);
@@ -50,7 +58,7 @@ class MergeRuleTest {
     void lookupShowsTheNewestLayersRow(@ForAll("stacks") Stack stack) {
         Rows found = view(stack).lookup(Keys.of(stack.everyKey()), Integer.MAX_VALUE);
         for (int index = 0; index < stack.everyKey().size(); index++) {
-            assertThat(found.found(index) ? found.cells(index).getFirst() : null)
+            assertThat(found.found(index) ? found.cells(index).get(1) : null)
                     .isEqualTo(stack.rows().get(stack.everyKey().get(index)));
         }
     }
@@ -95,7 +103,7 @@ class MergeRuleTest {
     private static TableView view(Stack stack) {
         return new TableView(
                 1,
-                new Schema(List.of("id", "a"), 0),
+                new Schema(List.of("id", "a", "b"), 0),
                 stack.hash(),
                 Stacks.open(Table.layers(stack.runs(), stack.data())));
     }
@@ -116,9 +124,7 @@ class MergeRuleTest {
         for (MergeCursor cursor : cursors(layers, hash, sliceBytes)) {
             while (cursor.nextRow()) {
                 order.add(cursor.key());
-                rows.put(
-                        cursor.key().text(),
-                        Cells.decode(cursor.value().cells()).getFirst());
+                rows.put(cursor.key().text(), Cells.decode(cursor.cells()).get(1));
             }
         }
         assertThat(order).isSorted().hasSize(rows.size());

@@ -2,11 +2,11 @@ package almanac.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import almanac.format.Terms.Earlier;
+import almanac.format.Terms.OnClash;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -14,113 +14,138 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
-import net.jqwik.api.constraints.IntRange;
 
-/** The rule works on the last entry of a key. Here the documented rule is applied plainly, edit by edit. */
+/** One key through a series of edits and files. The simulation holds the whole rule against a model of its own. */
 class RebaseRuleTest {
-    private static final Schema SCHEMA = new Schema(List.of("id", "a", "b", "c"), 0);
+    private static final Schema SCHEMA = new Schema(List.of("id", "a", "b"), 0);
+    private static final long SETTLE_MILLIS = 100;
 
-    /** Deletes if there is no row, puts it if {@code cell} is negative, and otherwise patches that cell from it. */
-    record Change(List<String> row, int cell) {
-        List<String> on(List<String> before) {
-            if (row == null || cell < 0) {
-                return row;
-            }
-            List<String> after = new ArrayList<>(before);
-            after.set(cell, row.get(cell));
-            return after;
+    /** Everything passes through its stored form. */
+    private static final class Keyed {
+        Row file;
+        Entry entry = Entry.clear(0, 2);
+        Notes notes = Notes.NONE;
+        long version;
+        long nowMillis;
+
+        Row row() {
+            return entry.over(file);
         }
 
-        boolean isPatch() {
-            return row != null && cell >= 0;
-        }
-    }
-
-    @Provide
-    Arbitrary<List<String>> rows() {
-        return Arbitraries.of("", "1").list().ofSize(3).injectNull(0.25);
-    }
-
-    @Provide
-    Arbitrary<List<Change>> changes() {
-        return Combinators.combine(rows(), Arbitraries.integers().between(-1, 2))
-                .as(Change::new)
-                .list()
-                .ofMinSize(1)
-                .ofMaxSize(4);
-    }
-
-    @Property(seed = "1", tries = 5000)
-    void agreesWithThePlainRule(
-            @ForAll("rows") List<String> old,
-            @ForAll("rows") List<String> fresh,
-            @ForAll("changes") List<Change> changes,
-            @ForAll @IntRange(max = 4) int base,
-            @ForAll boolean overwrite) {
-        Entry now = old == null ? Entry.delete(0) : Entry.put(0, old);
-        List<String> expected = fresh;
-        int version = 0;
-        for (Change change : changes) {
+        /** Deletes if there is no row, puts it if {@code cell} is negative or the table lacks it, and otherwise patches. */
+        void edit(Row row, int cell) {
             version++;
-            Change valid = change.isPatch() && now.cells() == null ? new Change(change.row(), -1) : change;
-            now = valid.isPatch()
-                    ? now.patch(version, Map.of(valid.cell(), valid.row().get(valid.cell())))
-                    : valid.row() == null ? Entry.delete(version) : Entry.put(version, valid.row());
-            if (version <= base) {
-                expected = overwrite ? fresh : byDefault(old, fresh, now.cells());
+            if (row == null) {
+                entry = Entry.delete(
+                        version, entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version, 2);
             } else {
-                expected = valid.isPatch() && expected == null ? now.cells() : valid.on(expected);
+                entry = cell < 0 || row() == null
+                        ? Entry.put(version, row)
+                        : entry.patch(version, Map.of(cell, row.cells()[cell]));
             }
         }
-        RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, base, overwrite);
-        RebaseRule.Result result =
-                rule.apply(now, rule.needsOld(now) ? old : null, rule.needsFresh(now) ? fresh : null);
-        assertThat(result.entry() == null ? fresh : result.entry().cells()).isEqualTo(expected);
-        assertThat(result.fate().after()).isEqualTo(expected);
-        assertThat(result.fate().rebased()).isEqualTo(version > base);
-        assertThat(result.lostColumn()).isNull();
-        if (version <= base) {
-            assertThat(result.fate().overwritten()).isEqualTo(!Objects.equals(expected, now.cells()));
-            assertThat(result.entry() == null).isEqualTo(Objects.equals(expected, fresh));
+
+        Fate upload(Row fresh) {
+            Terms terms = new Terms(version++, Earlier.STAND, OnClash.EDIT, SETTLE_MILLIS, nowMillis);
+            RebaseRule.Result result = new RebaseRule(SCHEMA, SCHEMA, terms).apply(entry, notes, file, fresh, null);
+            file = fresh;
+            entry = result.entry().encode().entry(2, file);
+            notes = Notes.decode(result.notes().encode());
+            assertThat(result.fate().after()).isEqualTo(row());
+            return result.fate();
+        }
+    }
+
+    /** An edit, or with {@code cell} 2 an upload. */
+    record Step(Row row, int cell, int waitMillis) {}
+
+    @Provide
+    Arbitrary<Row> rows() {
+        return Arbitraries.of("", "1", "2").list().ofSize(2).map(Row::of).injectNull(0.25);
+    }
+
+    @Provide
+    Arbitrary<List<Step>> steps() {
+        return Combinators.combine(rows(), Arbitraries.of(-1, 0, 1, 2, 2), Arbitraries.of(0, 60, 200))
+                .as(Step::new)
+                .list()
+                .ofMaxSize(6);
+    }
+
+    @Property(seed = "1", tries = 20_000)
+    void oneOddFileCostsNoEdit(
+            @ForAll("steps") List<Step> past,
+            @ForAll("rows") Row usual,
+            @ForAll("steps") List<Step> edits,
+            @ForAll("rows") Row odd) {
+        Keyed key = new Keyed();
+        for (Step step : past) {
+            key.nowMillis += step.waitMillis();
+            if (step.cell() == 2) {
+                key.upload(step.row());
+            } else {
+                key.edit(step.row(), step.cell());
+            }
+        }
+        key.upload(usual);
+        edits.forEach(step -> key.edit(step.row(), step.cell() % 2));
+        Entry held = key.entry;
+
+        for (Row file : Arrays.asList(odd, odd, usual)) {
+            key.nowMillis += SETTLE_MILLIS / 2;
+            assertThat(key.upload(file).overwritten()).isFalse();
+        }
+
+        if (held.holdsAnything()) {
+            assertThat(key.row() == null).isEqualTo(held.presence() == Entry.Presence.ABSENT);
+        }
+        for (int cell = 0; cell < 2; cell++) {
+            if (held.holds(cell)) {
+                assertThat(key.row().cells()[cell]).isEqualTo(held.cell(cell));
+            }
         }
     }
 
     @Example
     void cellsFollowTheirColumnsAndOnlyAWrittenOneIsLost() {
-        RebaseRule rule = new RebaseRule(SCHEMA, new Schema(List.of("C", "new", "id", "a"), 2), 0, false);
-        RebaseRule.Result leftEmpty = rule.apply(Entry.put(1, List.of("1", "", "3")), null, null);
-        assertThat(leftEmpty.entry().cells()).containsExactly("3", "", "1");
+        Terms terms = new Terms(0, Earlier.STAND, OnClash.EDIT, 0, 0);
+        RebaseRule rule = new RebaseRule(SCHEMA, new Schema(List.of("new", "id", "A"), 1), terms);
+
+        RebaseRule.Result leftEmpty = rule.apply(Entry.put(1, row("1", "")), Notes.NONE, null, null, null);
+
+        assertThat(leftEmpty.entry().over(null)).isEqualTo(row("", "1"));
         assertThat(leftEmpty.lostColumn()).isNull();
-        assertThat(rule.apply(Entry.put(1, List.of("1", "2", "3")), null, null).lostColumn())
+        assertThat(rule.apply(Entry.put(1, row("1", "2")), Notes.NONE, null, null, null)
+                        .lostColumn())
                 .isEqualTo("b");
     }
 
     @Example
-    void rowThatOnlyAnEditKeptCountsAsOverwrittenInAnyCell() {
-        Entry keptWhole = new Entry(1, 0, List.of(0L, 1L, 0L), List.of("from a file", "edited", "from a file"));
-        Entry patchedSince = keptWhole.patch(3, Map.of(1, "racing"));
-        for (boolean overwrite : List.of(false, true)) {
-            RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, 2, overwrite);
-            List<String> fresh = List.of("new", "new", "new");
-            assertThat(rule.needsOld(patchedSince)).isTrue();
-            assertThat(rule.apply(patchedSince, null, fresh).fate().overwritten())
-                    .isTrue();
-            assertThat(rule.apply(patchedSince, List.of("from a file", "", "from a file"), fresh)
-                            .fate()
-                            .overwritten())
-                    .isFalse();
-        }
+    void entryIsLeftAsItIsWhileTheFileChangesItsOtherCells() {
+        Keyed key = new Keyed();
+        key.upload(row("1", "monday"));
+        key.edit(row("2", ""), 0);
+        byte[] stored = key.entry.encode().bytes();
+
+        key.upload(row("1", "tuesday"));
+
+        assertThat(key.row()).isEqualTo(row("2", "tuesday"));
+        assertThat(key.entry.encode().bytes()).isEqualTo(stored);
+        assertThat(key.notes.isEmpty()).isTrue();
     }
 
-    private static List<String> byDefault(List<String> old, List<String> fresh, List<String> now) {
-        if (Objects.equals(old, fresh)) {
-            return now;
-        }
-        if (old == null || fresh == null || now == null) {
-            return fresh;
-        }
-        return IntStream.range(0, 3)
-                .mapToObj(cell -> (fresh.get(cell).equals(old.get(cell)) ? now : fresh).get(cell))
-                .toList();
+    @Example
+    void entryOfFormat1HoldsWhatDiffersFromItsFile() {
+        // At version 9, never put, and with no cell that a patch is known to have written.
+        Value stored = new Value(Layer.Kind.INSERTS, new byte[] {2, 9, 9, 1, 'x', 1, 'y'});
+
+        Entry entry = stored.entry(2, row("old", "y"));
+
+        assertThat(Cells.decode(stored.cellsOver(null))).containsExactly("x", "y");
+        assertThat(entry.over(row("new", "z"))).isEqualTo(row("x", "z"));
+    }
+
+    private static Row row(String... cells) {
+        return Row.of(List.of(cells));
     }
 }

@@ -39,21 +39,32 @@ final class Stacks {
     static FileSet data(Map<String, String> rows, KeyHash hash, int bits, boolean filtered) {
         KeyedFileBuffer buffer = new KeyedFileBuffer();
         return new FileSet(partitions(rows.keySet(), hash, bits, keys -> {
-            keys.forEach(key -> buffer.add(key, Cells.encode(List.of(rows.get(key.text())))));
+            keys.forEach(key -> buffer.add(key, Cells.encode(List.of("from the file", rows.get(key.text())))));
             return buffer.take(bits, filtered);
         }));
     }
 
-    /** An empty value stands for a deletion. */
+    /** A table of these has two cells. An empty value stands for a deletion, and see {@link #entry}. */
     static Run run(Map<String, String> edits, long version, KeyHash hash, int bits) {
         RunBuffer buffer = new RunBuffer();
-        return buffer.toRun(partitions(edits.keySet(), hash, bits, keys -> {
+        return RunBuffer.toRun(partitions(edits.keySet(), hash, bits, keys -> {
             for (Key key : keys) {
                 String value = edits.get(key.text());
-                buffer.add(key, value.isEmpty() ? Entry.delete(version) : Entry.put(version, List.of(value)));
+                buffer.add(key, entry(value, version));
             }
             return buffer.take(bits);
         }));
+    }
+
+    /** "clear" clears the key, and a value that starts with "patch" patches the second cell. */
+    private static Entry entry(String value, long version) {
+        if (value.isEmpty()) {
+            return Entry.delete(version, version, 2);
+        }
+        if (value.startsWith("patch")) {
+            return Entry.clear(0, 2).patch(version, Map.of(1, value.getBytes(UTF_8)));
+        }
+        return value.equals("clear") ? Entry.clear(version, 2) : Entry.put(version, Row.of(List.of("put", value)));
     }
 
     static List<OpenLayer> open(List<Layer> layers) {

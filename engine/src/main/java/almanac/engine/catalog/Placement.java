@@ -1,5 +1,7 @@
 package almanac.engine.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Members;
@@ -10,9 +12,23 @@ import java.util.List;
 import java.util.Set;
 
 /** A table's settings, and the serving nodes that hold its copies. */
-public record Placement(int copies, boolean overwriteEdits, List<String> holders) {
+public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, List<String> holders) {
     public static final Family<Placement> FAMILY = Family.of("placement/", Placement.class);
-    public static final Placement DEFAULT = new Placement(3, false, List.of());
+    public static final Placement DEFAULT = of(3);
+
+    /** A record from 0.1.0 has no policy. */
+    public Placement {
+        policy = requireNonNullElse(policy, EditPolicy.UNSET);
+    }
+
+    /** Of a new table. */
+    public static Placement of(int copies) {
+        return new Placement(copies, false, EditPolicy.UNSET, List.of());
+    }
+
+    public Placement heldBy(List<String> nodes) {
+        return new Placement(copies, overwriteEdits, policy, nodes);
+    }
 
     /** With as many holders as it wants and can get. Those that it has stay, and draining nodes come last. */
     public Placement on(Members members, Catalog catalog, TableName table) {
@@ -21,7 +37,6 @@ public record Placement(int copies, boolean overwriteEdits, List<String> holders
         List<String> others = new ArrayList<>(members.ranked(Role.SERVE, table.toString()));
         others.sort(Comparator.comparing(node -> Draining.includes(catalog, node)));
         chosen.addAll(others);
-        return new Placement(
-                copies, overwriteEdits, chosen.stream().limit(copies).toList());
+        return heldBy(chosen.stream().limit(copies).toList());
     }
 }

@@ -14,13 +14,11 @@ import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
-import almanac.format.FileSet;
 import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
-import almanac.format.Schema;
 import almanac.format.Slice;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -167,9 +165,9 @@ final class Draft {
         return recovered.value() == null ? 1 : recovered.get().version() + 1;
     }
 
-    Base nextBase(@Nullable Schema schema, FileSet data) {
+    Base nextBase(Base.Content content) {
         return table.base()
-                .replace(nextVersion(), revision, schema, data, node.settings().pastUploads());
+                .replace(nextVersion(), revision, content, node.settings().pastUploads());
     }
 
     void set(Table next) {
@@ -199,12 +197,13 @@ final class Draft {
         Snapshot snapshot = table.snapshot().remember(outcomes.toRun(), expiredBefore);
         snapshot = snapshot.move(snapshot.base(), place, UnaryOperator.identity());
 
+        Base base = table.base().move(place, UnaryOperator.identity());
+
         // From here on come the files that copies need.
         int freshStart = pack.size();
-        Base base = table.base();
         FileRef baseFile = snapshot.base();
         if (baseFile.address() instanceof Address.Inline) {
-            base = base.withFiles(base.files().map(place));
+            base = base.move(place, place);
             baseFile = place.apply(base.encode());
         }
         snapshot = snapshot.move(baseFile, place, place).moveChange(place);

@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import almanac.engine.Node;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
+import almanac.format.Base;
 import java.util.List;
 
 /** A table's settings and holders, as a part of a draft's swap. */
@@ -14,11 +15,19 @@ record DraftPlacement(Node node, Draft draft) {
             draft.transaction()
                     .replace(
                             placement,
-                            new Placement(node.settings().defaultCopies(), false, List.of())
+                            Placement.of(node.settings().defaultCopies())
                                     .on(node.members(), node.catalog(), draft.name()));
         } else {
             draft.transaction().require(placement.unchanged());
         }
+    }
+
+    /** Gives a dropped table the settings back that it had. */
+    void bringBack(Base.Dropped dropped) {
+        Versioned<Placement> placement = record();
+        Placement had = Placement.FAMILY.decoder().apply(dropped.settings());
+        List<String> holders = node.placement(draft.name()).holders();
+        draft.transaction().replace(placement, had.heldBy(holders).on(node.members(), node.catalog(), draft.name()));
     }
 
     /** Makes the swap depend on them, since the mirror may be behind. */

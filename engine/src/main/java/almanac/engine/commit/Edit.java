@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One change to one row.
  *
- * @param row values by column name; empty for a delete
+ * @param row values by column name; empty for a delete or a clear
  * @param ifMatch the row must exist and have one of these quoted ETags, or any if {@code *} is among them
  * @param ifAbsent the row must not exist
  */
@@ -24,7 +24,9 @@ public record Edit(
     public enum Op {
         PUT,
         PATCH,
-        DELETE
+        DELETE,
+        /** Ends the key's edits, so that its row follows the file again. */
+        CLEAR
     }
 
     public Edit {

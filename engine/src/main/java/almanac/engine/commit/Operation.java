@@ -1,8 +1,9 @@
 package almanac.engine.commit;
 
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.port.PointerStore;
-import almanac.engine.upload.Rebased;
-import almanac.engine.upload.Replacement;
+import almanac.engine.rewrite.Rebased;
+import almanac.engine.rewrite.Replacement;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.format.Run;
@@ -40,7 +41,8 @@ public sealed interface Operation {
     record Configure(
             Request request,
             @Nullable Integer copies,
-            @Nullable Boolean overwriteEdits) implements Operation {}
+            @Nullable Boolean overwriteEdits,
+            EditPolicy policy) implements Operation {}
 
     /** Only binds the request's key, for a write that is idempotent by itself. */
     @JsonTypeName("bind-key")
@@ -69,9 +71,10 @@ public sealed interface Operation {
     @JsonTypeName("close-upload")
     record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}
 
-    /** Substitutes a merged run for its inputs, if they are all still there. */
+    /** Substitutes a merged run for its inputs, if they are all still there, and so is the base over which it purged. */
     @JsonTypeName("compact")
-    record Compact(List<Run> inputs, Run output, long purgedThrough, List<PointerStore.Condition> guards)
+    record Compact(
+            List<Run> inputs, Run output, long purgedThrough, long baseVersion, List<PointerStore.Condition> guards)
             implements Operation {}
 
     /** Copies the table's files out of the packs of old claims. */

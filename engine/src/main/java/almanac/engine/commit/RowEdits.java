@@ -1,7 +1,6 @@
 package almanac.engine.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
@@ -11,21 +10,23 @@ import almanac.engine.port.ObjectStore;
 import almanac.format.Cells;
 import almanac.format.Entry;
 import almanac.format.Key;
+import almanac.format.Row;
+import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Schema;
 import almanac.format.Table;
 import almanac.format.Value;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Enters a batch of row edits in a draft. The requests that pass share one version. */
@@ -36,6 +37,7 @@ final class RowEdits {
     private final long version;
     private final Map<Key, Entry> written = new TreeMap<>();
     private Map<Key, Value> saved = Map.of();
+    private Map<Key, byte[]> fileRows = Map.of();
 
     RowEdits(Node node, Draft draft) {
         this.node = node;
@@ -66,20 +68,35 @@ final class RowEdits {
     private void read(List<Operation.EditRows> requests) {
         List<Key> idempotencyKeys = new ArrayList<>(requests.size());
         Set<Key> rowKeys = new HashSet<>();
+        Set<Key> entryKeys = new HashSet<>();
+        // Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count.
+        boolean hasNotes = !table.base().notes().isEmpty();
         for (Operation.EditRows rows : requests) {
             idempotencyKeys.add(draft.keyOf(rows.request()));
             for (Edit edit : rows.edits()) {
                 if (edit.readsRow()) {
                     rowKeys.add(keyOf(edit));
+                } else if (hasNotes && edit.op() == Edit.Op.DELETE) {
+                    entryKeys.add(keyOf(edit));
                 }
             }
         }
-        // The rows are read meanwhile, since both may take round trips to the store.
-        CompletableFuture<Map<Key, Value>> rows = rowKeys.isEmpty()
-                ? CompletableFuture.completedFuture(Map.of())
-                : node.scheduler().spawn(() -> node.layers().find(table.layers(), rowKeys, ObjectStore.Lane.PROMPT));
+        entryKeys.addAll(rowKeys);
+        // The rows are read meanwhile, since each may take round trips to the store.
+        var entries = meanwhile(
+                entryKeys,
+                () -> node.layers().find(Run.layers(table.snapshot().edits()), entryKeys, ObjectStore.Lane.PROMPT));
+        var rows =
+                meanwhile(rowKeys, () -> node.layers().fileRows(table.base().file(), rowKeys, ObjectStore.Lane.PROMPT));
         draft.readOutcomes(idempotencyKeys);
-        saved = node.await(rows);
+        saved = node.await(entries);
+        fileRows = node.await(rows);
+    }
+
+    private <T> CompletableFuture<Map<Key, T>> meanwhile(Set<Key> keys, Supplier<Map<Key, T>> read) {
+        return keys.isEmpty()
+                ? CompletableFuture.completedFuture(Map.of())
+                : node.scheduler().spawn(read);
     }
 
     /** Throws the refusal of the first edit that fails. */
@@ -87,36 +104,44 @@ final class RowEdits {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
+        int cellCount = table.schema().cellCount();
         Map<Key, Entry> entries = new HashMap<>();
         for (Edit edit : edits) {
             Key key = keyOf(edit);
-            Map<Integer, String> cells = cellsOf(edit);
-            Entry current = edit.readsRow() ? current(key, entries) : null;
-            checkCondition(edit, current);
+            Map<Integer, byte[]> cells = cellsOf(edit);
+            Row file = Row.decode(fileRows.get(key), cellCount);
+            Entry current = current(key, entries, file);
+            checkCondition(edit, edit.readsRow() ? current.over(file) : null);
             Entry entry = switch (edit.op()) {
-                case DELETE -> Entry.delete(version);
+                case DELETE ->
+                    Entry.delete(
+                            version,
+                            current.presence() == Entry.Presence.ABSENT ? current.rowVersion() : version,
+                            cellCount);
+                case CLEAR -> Entry.clear(version, cellCount);
                 case PUT -> Entry.put(version, wholeRow(cells));
-                case PATCH -> patch(current, cells);
+                case PATCH -> patch(current, file, cells);
             };
-            checkSize(key, entry);
+            checkSize(key, entry.over(file));
             entries.put(key, entry);
         }
         return entries;
     }
 
-    /** The row as the edits so far leave it, or null if there is none. */
-    private @Nullable Entry current(Key key, Map<Key, Entry> ownEntries) {
+    /** The key's entry as the edits so far leave it, as far as it was read. */
+    private Entry current(Key key, Map<Key, Entry> ownEntries, @Nullable Row file) {
         Entry entry = ownEntries.getOrDefault(key, written.get(key));
-        Value value = saved.get(key);
-        if (entry == null && value != null) {
-            entry = value.entry(table.schema().cellCount());
+        if (entry != null) {
+            return entry;
         }
-        return entry == null || entry.cells() == null ? null : entry;
+        int cellCount = table.schema().cellCount();
+        Value value = saved.get(key);
+        return value == null ? Entry.clear(0, cellCount) : value.entry(cellCount, file);
     }
 
-    private Map<Integer, String> cellsOf(Edit edit) {
+    private Map<Integer, byte[]> cellsOf(Edit edit) {
         Schema schema = table.schema();
-        Map<Integer, String> cells = new HashMap<>();
+        Map<Integer, byte[]> cells = new HashMap<>();
         edit.row().forEach((name, value) -> {
             int column = Schema.indexOf(schema.columns(), name);
             if (column < 0) {
@@ -129,45 +154,40 @@ final class RowEdits {
                     throw ErrorCode.INVALID_REQUEST.because("The row's " + Problem.quote(name)
                             + " differs from its key. To rename a row, put the new key and delete the old.");
                 }
-            } else if (cells.put(column < schema.keyIndex() ? column : column - 1, value) != null) {
+            } else if (cells.put(column < schema.keyIndex() ? column : column - 1, value.getBytes(UTF_8)) != null) {
                 throw ErrorCode.INVALID_REQUEST.because("The row names column " + Problem.quote(name) + " twice.");
             }
         });
         return cells;
     }
 
-    private void checkCondition(Edit edit, @Nullable Entry current) {
+    private void checkCondition(Edit edit, @Nullable Row current) {
         if (edit.ifAbsent() && current != null) {
             throw ErrorCode.ROW_CHANGED.because("The row exists already. Get it, and edit it with If-Match.");
         }
         List<String> etags = edit.ifMatch();
         if (etags != null
                 && (current == null
-                        || !(etags.contains("*")
-                                || etags.contains(Cells.etag(table.schema(), requireNonNull(current.cells())))))) {
+                        || !(etags.contains("*") || etags.contains(Cells.etag(table.schema(), current.texts()))))) {
             throw ErrorCode.ROW_CHANGED.because("The row has changed since it was read. Get it again.");
         }
     }
 
-    private List<String> wholeRow(Map<Integer, String> cells) {
-        List<String> row = new ArrayList<>(Collections.nCopies(table.schema().cellCount(), ""));
-        cells.forEach(row::set);
-        return row;
+    private Row wholeRow(Map<Integer, byte[]> cells) {
+        byte[][] row = new byte[table.schema().cellCount()][];
+        Arrays.setAll(row, cell -> cells.getOrDefault(cell, new byte[0]));
+        return new Row(row);
     }
 
-    private Entry patch(@Nullable Entry current, Map<Integer, String> cells) {
-        if (current == null) {
+    private Entry patch(Entry current, @Nullable Row file, Map<Integer, byte[]> cells) {
+        if (current.over(file) == null) {
             throw ErrorCode.ROW_NOT_FOUND.because("There is no row to patch. Put the whole row instead.");
         }
         return current.patch(version, cells);
     }
 
-    private static void checkSize(Key key, Entry entry) {
-        long bytes = key.bytes().length;
-        for (String cell : Objects.requireNonNullElse(entry.cells(), List.<String>of())) {
-            bytes += cell.getBytes(UTF_8).length;
-        }
-        if (bytes > Limits.ROW_BYTES) {
+    private static void checkSize(Key key, @Nullable Row row) {
+        if (row != null && key.bytes().length + row.bytes() > Limits.ROW_BYTES) {
             throw ErrorCode.TOO_LARGE.because("A row has at most " + Limits.ROW_BYTES + " bytes.");
         }
     }

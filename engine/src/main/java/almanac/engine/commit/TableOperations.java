@@ -10,7 +10,6 @@ import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
-import almanac.format.FileSet;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -71,8 +70,10 @@ final class TableOperations {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
-        draft.replace(Commit.Kind.DROP, request.token(), 0, 0, draft.nextBase(null, FileSet.EMPTY), List.of());
         node.catalog().awaitRevision(draft.generation());
+        byte[] settings =
+                Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
+        draft.replace(Commit.Kind.DROP, request.token(), 0, 0, draft.nextBase(new Base.Dropped(settings)), List.of());
         draft.transaction().replace(placement.record(), null);
         return new Outcome.Committed(draft.table().version());
     }
@@ -85,6 +86,7 @@ final class TableOperations {
         Placement next = new Placement(
                 Objects.requireNonNullElse(configure.copies(), was.copies()),
                 Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
+                configure.policy().or(was.policy()),
                 was.holders());
         draft.transaction().replace(placement.record(), next.on(node.members(), node.catalog(), draft.name()));
         return new Outcome.Committed(table.version());
@@ -92,7 +94,10 @@ final class TableOperations {
 
     private Outcome compact(Operation.Compact compact) {
         Snapshot merged = table.snapshot().compact(compact.inputs(), compact.output(), compact.purgedThrough());
-        if (!merged.equals(table.snapshot()) && draft.guard(compact.guards())) {
+        // A deletion that was needless over one file hides a row of the next.
+        boolean isOverSameFile = compact.purgedThrough() == 0
+                || compact.baseVersion() == table.base().version();
+        if (isOverSameFile && !merged.equals(table.snapshot()) && draft.guard(compact.guards())) {
             draft.set(new Table(merged, table.base()));
         }
         return new Outcome.Done();
@@ -103,7 +108,7 @@ final class TableOperations {
             return new Outcome.Done();
         }
         List<FileRef> all = table.snapshot().files();
-        all.addAll(table.base().files().files());
+        all.addAll(table.base().files());
         Map<FileRef, CompletableFuture<byte[]>> reads = new HashMap<>();
         for (FileRef file : all) {
             if (file.address() instanceof Address.Packed packed && packed.claim() < claimsBefore) {
@@ -114,7 +119,7 @@ final class TableOperations {
             CompletableFuture<byte[]> read = reads.get(file);
             return read == null ? file : file.at(new Address.Inline(node.await(read)));
         };
-        Base base = table.base().withFiles(table.base().files().map(lift));
+        Base base = table.base().move(lift, lift);
         FileRef baseFile = table.snapshot().base();
         if (reads.containsKey(baseFile) || !base.equals(table.base())) {
             baseFile = base.encode();

@@ -6,12 +6,13 @@ import almanac.engine.Node;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.history.History;
 import almanac.engine.port.PointerStore;
-import almanac.engine.upload.Rebased;
-import almanac.engine.upload.Rebaser;
-import almanac.engine.upload.Replacement;
+import almanac.engine.rewrite.Rebased;
+import almanac.engine.rewrite.Rebaser;
+import almanac.engine.rewrite.Replacement;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.engine.upload.UploadResult;
+import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.Key;
 import almanac.format.Run;
@@ -40,7 +41,7 @@ final class UploadOperations {
         Request request = asked.request();
         if (asked.resumable()) {
             return draft.onceAlone(request, () -> {
-                Upload upload = asked.from(table.version(), placement.settings());
+                Upload upload = asked.from(table.version(), placement.settings(), node.settings());
                 upload.checkOpening(table, history);
                 return record(upload);
             });
@@ -59,7 +60,7 @@ final class UploadOperations {
         long base = earlier != null && earlier.outcome() instanceof Outcome.Opened cutShort
                 ? cutShort.base()
                 : table.version();
-        Upload upload = asked.from(base, placement.settings());
+        Upload upload = asked.from(base, placement.settings(), node.settings());
         Outcome.Ended ended = file == null ? null : commitAtOnce(upload, file);
         if (ended != null) {
             return remember(upload, ended);
@@ -89,7 +90,10 @@ final class UploadOperations {
                     || Run.bytes(table.snapshot().edits()) > node.sizes().inlineMergeBytes()) {
                 return null;
             }
-            rebased = new Rebaser(node, upload, file.built(), null).advance(table, Rebased.NOTHING);
+            rebased = rebase(
+                    upload,
+                    file.built(),
+                    Rebased.nothing(upload.terms(node.scheduler().wallMillis())));
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
@@ -143,7 +147,7 @@ final class UploadOperations {
         Replacement replacement = commit.replacement();
         Rebased rebased;
         try {
-            rebased = new Rebaser(node, upload, replacement, null).advance(table, commit.rebased());
+            rebased = rebase(upload, replacement, commit.rebased());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
@@ -153,17 +157,28 @@ final class UploadOperations {
         return replaceBase(upload, replacement, rebased, commit.digest());
     }
 
+    private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
+        upload.check(table, replacement);
+        return new Rebaser(node, replacement, null).advance(table, soFar);
+    }
+
     private Outcome.Ended replaceBase(
             Upload upload, Replacement replacement, Rebased rebased, @Nullable String digest) {
         draft.replace(
                 upload.isRestore() ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request().token(),
                 upload.id(),
-                replacement.data().rows(),
-                draft.nextBase(replacement.schema(), replacement.data()),
-                rebased.editsOver(replacement));
-        placement.giveHolders();
+                replacement.file().rows(),
+                draft.nextBase(rebased.contentOf(replacement)),
+                rebased.editsOver(table, replacement));
+        if (upload.isRestore()
+                && table.base().content() instanceof Base.Dropped dropped
+                && dropped.settings().length > 0) {
+            placement.bringBack(dropped);
+        } else {
+            placement.giveHolders();
+        }
         UploadResult result = UploadResult.of(upload, draft.table().version(), table, replacement, rebased, null);
-        return rebased.end(upload, Upload.State.COMMITTED, result, replacement, digest);
+        return result.end(Upload.State.COMMITTED, rebased, digest);
     }
 }

@@ -86,8 +86,16 @@ public final class History {
 
     /** The oldest version whose rows can still be read. */
     public long oldestVersion(Table current) {
+        return oldest(current, current.base().oldestVersion());
+    }
+
+    /** The oldest version whose commit is in the history, whether or not its rows are. */
+    public long oldestCommit(Table current) {
+        return oldest(current, 0);
+    }
+
+    private long oldest(Table current, long floor) {
         Snapshot snapshot = current.snapshot();
-        long floor = current.base().oldestVersion();
         if (node.catalog().hasSynced() && expiredBefore() == 0) {
             return Math.clamp(floor, Math.min(1, current.version()), current.version());
         }

@@ -1,5 +1,6 @@
 package almanac.engine.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.ErrorCode;
@@ -9,15 +10,19 @@ import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Cells;
 import almanac.format.Commit;
+import almanac.format.Entry;
+import almanac.format.Key;
 import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Slice;
 import almanac.format.Snapshot;
 import almanac.format.Table;
+import almanac.format.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,12 +41,27 @@ public final class Reads {
      *
      * @param key null unless {@code commit} is an edit
      * @param row null for a deletion
+     * @param partial whether the file beneath it has expired, so that a patch has only its cells, and a clear no row
      */
     public record Change(
             long version,
             Commit commit,
             @Nullable String key,
-            @Nullable Map<String, String> row) {}
+            @Nullable Map<String, String> row,
+            boolean partial) {}
+
+    /**
+     * @param row the table's, or null if it has none
+     * @param fileRow the last file's
+     * @param columns those that edits hold
+     */
+    public record HeldEdit(
+            String key,
+            @Nullable Map<String, String> row,
+            @Nullable Map<String, String> fileRow,
+            List<String> columns,
+            boolean clash,
+            long version) {}
 
     /** {@code through} is the last version that the page covers; a page holds whole commits. */
     public record Changes(List<Change> changes, long through, boolean more) {}
@@ -90,7 +110,8 @@ public final class Reads {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go up to " + known.version() + ".");
         }
         node.catalog().awaitUntil(() -> node.pointer(name).get().version() > after, waitMillis);
-        Snapshot latest = node.table(name).snapshot();
+        Table current = node.table(name);
+        Snapshot latest = current.snapshot();
         long last = Math.min(latest.version(), after + Math.min(limit, MAX_COMMITS_PER_PAGE));
         return History.unlessExpired(() -> {
             Deque<Snapshot> snapshots = new ArrayDeque<>();
@@ -106,7 +127,7 @@ public final class Reads {
             long through = after;
             for (long bytes = 0; !snapshots.isEmpty() && changes.size() < limit && bytes < PAGE_BYTES; through++) {
                 bytes += snapshots.element().commit().change().bytes();
-                addChanges(snapshots.remove(), changes);
+                addChanges(snapshots.remove(), current.base().oldestVersion(), changes);
             }
             return new Changes(changes, through, through < latest.version());
         });
@@ -114,12 +135,8 @@ public final class Reads {
 
     /** All the pages that follow from a first one are of its version. */
     public RowPage rows(TableName name, @Nullable String cursor, int limit) {
-        long[] place = cursor == null ? new long[2] : Page.numbers(cursor, 2);
-        Table latest = cursor == null ? history.existing(name) : history.latest(name);
-        Table table = cursor == null ? latest : history.at(name, place[0]);
-        if (!table.exists()) {
-            throw Page.badCursor();
-        }
+        long[] place = placeOf(cursor);
+        Table table = paged(name, cursor, place[0]);
         Schema schema = table.schema();
         return History.unlessExpired(() -> new RowPage(
                 table.version(),
@@ -130,8 +147,30 @@ public final class Reads {
                         table.hash(),
                         place[1],
                         limit,
-                        at -> requireNonNull(row(schema, at)),
+                        MergeCursor::nextRow,
+                        at -> schema.named(at.key().text(), Cells.decode(at.cells())),
                         hash -> Page.cursor(table.version(), hash))));
+    }
+
+    /** The edits that a table holds against its file. All the pages that follow from a first one are of its version. */
+    public Page<HeldEdit> heldEdits(TableName name, boolean onlyClashes, @Nullable String cursor, int limit) {
+        long[] place = placeOf(cursor);
+        Table table = paged(name, cursor, place[0]);
+        return History.unlessExpired(() -> new HeldEdits(node, table, onlyClashes).page(place[1], limit));
+    }
+
+    /** The version and the hash at which a page starts. */
+    private static long[] placeOf(@Nullable String cursor) {
+        return cursor == null ? new long[2] : Page.numbers(cursor, 2);
+    }
+
+    private Table paged(TableName name, @Nullable String cursor, long version) {
+        Table latest = cursor == null ? history.existing(name) : history.latest(name);
+        Table table = cursor == null ? latest : history.at(name, version);
+        if (!table.exists()) {
+            throw Page.badCursor();
+        }
+        return table;
     }
 
     /** Writes all rows of a version, or of the latest. An exception after {@code begin} means that they are incomplete. */
@@ -161,28 +200,49 @@ public final class Reads {
             List<byte[]> cells = new ArrayList<>();
             while (cursor.nextRow()) {
                 keys.add(cursor.key().bytes());
-                cells.add(requireNonNull(cursor.value().cells()));
+                cells.add(cursor.cells());
             }
             return output.format(table.schema(), keys, cells);
         });
     }
 
-    private void addChanges(Snapshot snapshot, List<Change> changes) {
+    private void addChanges(Snapshot snapshot, long oldestVersion, List<Change> changes) {
         Commit commit = snapshot.commit();
         if (commit.kind() != Commit.Kind.EDIT) {
-            changes.add(new Change(snapshot.version(), commit, null, null));
+            changes.add(new Change(snapshot.version(), commit, null, null, false));
             return;
         }
         Table table = node.snapshots().withBase(snapshot);
         MergeCursor at = node.layers()
                 .open(Run.layers(List.of(commit.change())), table.hash(), Slice.ALL, ObjectStore.Lane.PROMPT);
+        Map<Key, Value> entries = new LinkedHashMap<>();
         while (at.next()) {
-            changes.add(new Change(snapshot.version(), commit, at.key().text(), row(table.schema(), at)));
+            entries.put(at.key(), at.value());
         }
+        boolean hasFile = snapshot.version() >= oldestVersion;
+        List<Key> overFile = entries.keySet().stream()
+                .filter(key -> hasFile && requireNonNull(entries.get(key)).needsFile())
+                .toList();
+        Map<Key, byte[]> fileRows = node.layers().fileRows(table.base().file(), overFile, ObjectStore.Lane.PROMPT);
+        entries.forEach((key, value) -> {
+            boolean partial = !hasFile && value.needsFile();
+            byte[] cells = value.cellsOver(fileRows.get(key));
+            Map<String, String> row = cells == null ? null : table.schema().named(key.text(), Cells.decode(cells));
+            changes.add(new Change(
+                    snapshot.version(), commit, key.text(), partial ? patched(table.schema(), value) : row, partial));
+        });
     }
 
-    private static @Nullable Map<String, String> row(Schema schema, MergeCursor at) {
-        byte[] cells = at.value().cells();
-        return cells == null ? null : schema.named(at.key().text(), Cells.decode(cells));
+    /** The cells that an entry's last version wrote, or null if that only cleared the key. */
+    private static @Nullable Map<String, String> patched(Schema schema, Value value) {
+        Entry entry = value.entry(schema.cellCount(), null);
+        List<String> names = schema.cellNames();
+        Map<String, String> cells = new LinkedHashMap<>();
+        for (int cell = 0; cell < names.size(); cell++) {
+            if (entry.cellVersions()[cell] == entry.version()) {
+                cells.put(names.get(cell), new String(entry.cell(cell), UTF_8));
+            }
+        }
+        return cells.isEmpty() && entry.rowVersion() == entry.version() ? null : cells;
     }
 }

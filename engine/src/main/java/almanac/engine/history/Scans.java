@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /** Reads a stack of layers in key order, a page at a time. */
 public final class Scans {
@@ -18,13 +19,14 @@ public final class Scans {
 
     private Scans() {}
 
-    /** The rows from a hash on. {@code cursor} turns the hash at which the next page starts into its cursor. */
+    /** The records at which {@code advance} stops, from a hash on. {@code cursor} turns the hash at which the next page starts into its cursor. */
     public static <T> Page<T> page(
             Node node,
             List<Layer> layers,
             KeyHash hash,
             long fromHash,
             int limit,
+            Predicate<MergeCursor> advance,
             Function<MergeCursor, T> item,
             LongFunction<String> cursor) {
         long rows = layers.stream().mapToLong(layer -> layer.files().rows()).sum();
@@ -34,14 +36,14 @@ public final class Scans {
         long lastHash = fromHash;
         for (int index = KeyHash.partition(fromHash, bits); index < 1 << bits; index++) {
             MergeCursor at = node.layers().open(layers, hash, new Slice(bits, index), ObjectStore.Lane.PROMPT);
-            while (at.nextRow()) {
+            while (advance.test(at)) {
                 // Keys of one hash stay on one page, since the cursor can't tell them apart.
                 if ((items.size() >= limit || bytes > PAGE_BYTES) && at.hash() != lastHash) {
                     return new Page<>(items, cursor.apply(at.hash()));
                 }
                 if (Long.compareUnsigned(at.hash(), fromHash) >= 0) {
                     items.add(item.apply(at));
-                    bytes += at.recordBytes();
+                    bytes += at.rowBytes();
                     lastHash = at.hash();
                 }
             }

@@ -1,7 +1,5 @@
 package almanac.engine.serve;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
@@ -19,6 +17,7 @@ import almanac.format.MergeCursor;
 import almanac.format.OpenLayer;
 import almanac.format.Slice;
 import almanac.format.TableView;
+import almanac.format.Value;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -98,7 +97,9 @@ public final class Census {
 
     /** What a layer adds depends only on the rows below it, which no compaction changes; so each is counted once. */
     private long count(Copy copy, KeyHash hash, List<OpenLayer> layers) {
-        Map<KeyedFile, Long> known = copy.rowsAdded;
+        long baseVersion = copy.base.version();
+        // Runs outlive a replace, and then lie over other rows.
+        Map<KeyedFile, Long> known = baseVersion == copy.countedBase ? copy.rowsAdded : Map.of();
         Map<KeyedFile, Long> added = node.compute(() -> {
             Map<KeyedFile, Long> counts = new HashMap<>();
             for (int index = 0; index < layers.size(); index++) {
@@ -111,28 +112,37 @@ public final class Census {
             return counts;
         });
         copy.rowsAdded = added;
+        copy.countedBase = baseVersion;
         return added.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private long added(OpenLayer layer, List<OpenLayer> below, KeyHash hash) {
-        long added = layer.kind() == Layer.Kind.DELETES
-                ? 0
-                : Arrays.stream(layer.files())
-                        .mapToLong(file -> file.layout().rows())
-                        .sum();
-        int bits = bitsFor(List.of(layer));
-        for (int index = 0; index < 1 << bits && !below.isEmpty(); index++) {
-            for (MergeCursor at = cursor(List.of(layer), hash, new Slice(bits, index)); at.next(); ) {
-                added -= holdsRow(below, at.key()) ? 1 : 0;
+        if (below.isEmpty() && layer.kind().isOfFile()) {
+            return Arrays.stream(layer.files())
+                    .mapToLong(file -> file.layout().rows())
+                    .sum();
+        }
+        List<OpenLayer> file =
+                below.stream().filter(under -> under.kind().isOfFile()).toList();
+        long added = 0;
+        for (Slice slice : Slice.ALL.split(bitsFor(List.of(layer)))) {
+            for (MergeCursor at = cursor(List.of(layer), hash, slice); at.next(); ) {
+                Key key = at.key();
+                added += (isRow(at.value(), file, key) ? 1 : 0) - (holdsRow(below, file, key) ? 1 : 0);
             }
         }
         return added;
     }
 
-    private static boolean holdsRow(List<OpenLayer> layers, Key key) {
+    private static boolean isRow(Value value, List<OpenLayer> file, Key key) {
+        return value.needsFile() ? holdsRow(file, file, key) : value.kind() != Layer.Kind.DELETES;
+    }
+
+    private static boolean holdsRow(List<OpenLayer> layers, List<OpenLayer> file, Key key) {
         for (OpenLayer layer : layers) {
-            if (layer.fileFor(key.hash()).get(key.hash(), key.bytes()) != null) {
-                return layer.kind() != Layer.Kind.DELETES;
+            byte[] value = layer.fileFor(key.hash()).get(key.hash(), key.bytes());
+            if (value != null) {
+                return isRow(new Value(layer.kind(), value), file, key);
             }
         }
         return false;
@@ -160,8 +170,7 @@ public final class Census {
         long rows = 0;
         long digest = 0;
         for (; cursor.nextRow(); rows++) {
-            digest += (cursor.hash() | 1)
-                    * (cellHash.of(requireNonNull(cursor.value().cells())) | 1);
+            digest += (cursor.hash() | 1) * (cellHash.of(cursor.cells()) | 1);
         }
         return new Report(0, rows, digest);
     }

@@ -50,6 +50,9 @@ final class Copy {
     /** What each layer adds to the count of rows, by its first file, as far as someone has asked. */
     Map<KeyedFile, Long> rowsAdded = Map.of();
 
+    /** The version of the base over which {@link #rowsAdded} was counted. */
+    long countedBase;
+
     /** The newest version that this node passed on from another copy while loading. Its own answers mustn't go below. */
     volatile long relayedVersion;
 

@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
+import almanac.format.FileLayer;
 import almanac.format.FileLayout;
 import almanac.format.FileRef;
 import almanac.format.Fragment;
@@ -13,6 +14,7 @@ import almanac.format.MergeCursor;
 import almanac.format.Slice;
 import almanac.format.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the merge rule to layers that are in the store: for given keys, or for a slice. */
 public final class LayerReader {
     private static final int PROBES_AT_ONCE = 4096;
-    /** Two ranged gets cost about as much as reading this much more of a whole file. */
+    /** Two ranged gets cost about as much as reading this much more of a file. */
     private static final int PROBE_BYTES = 16 << 10;
 
     /** A key's value in one layer, or null if the layer lacks it. */
@@ -32,8 +34,10 @@ public final class LayerReader {
 
     private final Scheduler scheduler;
     private final StoredFiles files;
+    private final int sliceBytes;
 
-    public LayerReader(Scheduler scheduler, StoredFiles files) {
+    public LayerReader(Scheduler scheduler, StoredFiles files, int sliceBytes) {
+        this.sliceBytes = sliceBytes;
         this.scheduler = scheduler;
         this.files = files;
     }
@@ -67,6 +71,57 @@ public final class LayerReader {
         return found;
     }
 
+    /** The stored cells of those of the keys that a file has. */
+    public Map<Key, byte[]> fileRows(FileLayer file, Collection<Key> keys, Lane lane) {
+        Map<Key, byte[]> rows = new HashMap<>();
+        find(file.layers(), keys, lane).forEach((key, value) -> {
+            byte[] cells = value.cellsOver(null);
+            if (cells != null) {
+                rows.put(key, cells);
+            }
+        });
+        return rows;
+    }
+
+    /** As {@link #find}, for the sorted keys of one slice. Where they are dense, it reads that slice of the layers. */
+    public @Nullable Value[] findAll(List<Layer> layers, KeyHash hash, Slice slice, List<Key> keys, Lane lane) {
+        Value[] values = new Value[keys.size()];
+        long bytes = layers.stream().mapToLong(layer -> layer.files().bytes()).sum() >> slice.bits();
+        if (layers.isEmpty()) {
+            return values;
+        }
+        if (lane == Lane.PROMPT || (long) keys.size() * PROBE_BYTES < bytes) {
+            Map<Key, Value> found = find(layers, keys, lane);
+            Arrays.setAll(values, index -> found.get(keys.get(index)));
+            return values;
+        }
+        int next = 0;
+        for (Slice part : slice.split(Slice.bitsFor(layers, sliceBytes))) {
+            int from = next;
+            while (next < keys.size() && part.holds(keys.get(next).hash())) {
+                next++;
+            }
+            int to = next;
+            if (from < to) {
+                MergeCursor at = open(layers, hash, part, lane);
+                scheduler.await(scheduler.compute(() -> match(at, keys, from, to, values)));
+            }
+        }
+        return values;
+    }
+
+    private static boolean match(MergeCursor at, List<Key> keys, int from, int to, @Nullable Value[] values) {
+        for (int index = from; index < to && at.next(); ) {
+            while (index < to && at.compareTo(keys.get(index)) > 0) {
+                index++;
+            }
+            if (index < to && at.compareTo(keys.get(index)) == 0) {
+                values[index++] = at.value();
+            }
+        }
+        return true;
+    }
+
     /** A cursor over a slice that lies within one file of each layer: see {@link Slice#bitsFor}. */
     public MergeCursor open(List<Layer> layers, KeyHash hash, Slice slice, Lane lane) {
         List<CompletableFuture<Fragment>> reads = new ArrayList<>();
@@ -87,9 +142,7 @@ public final class LayerReader {
                     && layer.files().fileFor(keys.get(to).hash()).equals(file)) {
                 to++;
             }
-            boolean readWhole =
-                    files.isSmall(file) || (lane == Lane.BULK && (long) (to - from) * PROBE_BYTES > file.length());
-            KeyedFile whole = readWhole ? KeyedFile.of(scheduler.await(files.read(file, lane))) : null;
+            KeyedFile whole = files.isSmall(file) ? KeyedFile.of(scheduler.await(files.read(file, lane))) : null;
             for (Key key : keys.subList(from, to)) {
                 if (whole == null) {
                     probes.add(new Probe(layer.kind(), key, probe(layer, file, key, lane)));

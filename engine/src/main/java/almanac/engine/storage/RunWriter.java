@@ -1,52 +1,69 @@
 package almanac.engine.storage;
 
 import almanac.engine.Node;
+import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
 import almanac.format.FileRef;
 import almanac.format.KeyHash;
+import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a run of any size a slice at a time. What is small stays inline, for the committer's pack. */
+/** Writes a run of any size, its partitions in any order. What is small stays inline, for the committer's pack. */
 public final class RunWriter {
     private final Node node;
     private final @Nullable Supplier<ObjectWriter> objects;
+    private final KeyHash hash;
     private final int partitionBits;
-    private final RunBuffer buffer = new RunBuffer();
-    private final List<RunBuffer.Partition> partitions = new ArrayList<>();
+    private final RunBuffer.Partition[] partitions;
 
-    /** The slices have {@code sliceBits}. Without {@code objects}, every file stays inline. */
-    public RunWriter(Node node, @Nullable Supplier<ObjectWriter> objects, long expectedBytes, int sliceBits) {
+    /** Without {@code objects}, every file stays inline. */
+    public RunWriter(Node node, @Nullable Supplier<ObjectWriter> objects, KeyHash hash, int partitionBits) {
         this.node = node;
         this.objects = objects;
-        this.partitionBits = Math.min(
-                sliceBits, Slice.bitsToSplit(expectedBytes, node.sizes().runFileBytes()));
+        this.hash = hash;
+        this.partitionBits = partitionBits;
+        this.partitions = new RunBuffer.Partition[1 << partitionBits];
     }
 
-    /** Where the records of the current slice go. */
-    public RunBuffer buffer() {
-        return buffer;
+    public void add(int partition, RunBuffer records) {
+        partitions[partition] = saveLarge(node.compute(() -> records.take(partitionBits)), 0);
     }
 
-    public void endSlice(Slice slice) {
-        if (slice.isLast() || KeyHash.partition(slice.lastHash() + 1, partitionBits) > partitions.size()) {
-            RunBuffer.Partition files = node.compute(() -> buffer.take(partitionBits));
-            partitions.add(new RunBuffer.Partition(saveIfLarge(files.inserts()), saveIfLarge(files.deletes())));
-        }
-    }
-
+    /** A run that turned out far smaller than expected becomes one partition. */
     public Run finish() {
-        return buffer.toRun(partitions);
+        Run run = RunBuffer.toRun(List.of(partitions));
+        if (partitionBits > 0
+                && run.bytes() <= node.sizes().runFileBytes()
+                && run.files().stream().allMatch(file -> file.address() instanceof Address.Inline)) {
+            RunBuffer all = new RunBuffer();
+            for (Slice slice : Slice.ALL.split(partitionBits)) {
+                MergeCursor cursor = node.layers().open(Run.layers(List.of(run)), hash, slice, ObjectStore.Lane.BULK);
+                node.compute(() -> all.addAll(cursor, _ -> true));
+            }
+            return RunBuffer.toRun(List.of(saveLarge(node.compute(() -> all.take(0)), 0)));
+        }
+        return RunBuffer.toRun(Stream.of(partitions)
+                .map(files -> saveLarge(files, partitionBits))
+                .toList());
     }
 
-    private FileRef saveIfLarge(FileRef file) {
-        boolean small = file.rows() == 0
-                || (long) file.length() << partitionBits <= node.sizes().inlineBytes();
-        return small || objects == null ? file : objects.get().save(Address.Kind.RUN, file);
+    /** A file is large if it would be so with as many like it as there are in a set of so many bits. */
+    private RunBuffer.Partition saveLarge(RunBuffer.Partition files, int bits) {
+        return new RunBuffer.Partition(
+                saveLarge(files.inserts(), bits), saveLarge(files.deletes(), bits), files.newest());
+    }
+
+    private FileRef saveLarge(FileRef file, int bits) {
+        boolean small =
+                file.rows() == 0 || (long) file.length() << bits <= node.sizes().inlineBytes();
+        return small || objects == null || !(file.address() instanceof Address.Inline)
+                ? file
+                : objects.get().save(Address.Kind.RUN, file);
     }
 }

@@ -99,9 +99,7 @@ public final class Balancer {
     private void move(Versioned<Placement> record, List<String> holders) {
         Placement was = record.get();
         if (holders.containsAll(was.holders()) || haveCaughtUp(TableName.parse(record.name()), holders)) {
-            node.catalog()
-                    .swap(new Transaction()
-                            .replace(record, new Placement(was.copies(), was.overwriteEdits(), holders)));
+            node.catalog().swap(new Transaction().replace(record, was.heldBy(holders)));
         }
     }
 

@@ -20,6 +20,7 @@ import almanac.format.KeyHash;
 import almanac.format.Layer;
 import almanac.format.MergeCursor;
 import almanac.format.Run;
+import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import almanac.format.Table;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -76,13 +77,17 @@ public final class Compactor {
     public static Run merge(Node node, List<Run> runs, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
         List<Layer> layers = Run.layers(runs);
         int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
-        RunWriter output = new RunWriter(node, objects, Run.bytes(runs), bits);
-        for (int index = 0; index < 1 << bits; index++) {
-            Slice slice = new Slice(bits, index);
-            Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
-            MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
-            node.compute(() -> output.buffer().addAll(cursor, keep));
-            output.endSlice(slice);
+        int partitionBits =
+                Math.min(bits, Slice.bitsToSplit(Run.bytes(runs), node.sizes().runFileBytes()));
+        RunWriter output = new RunWriter(node, objects, hash, partitionBits);
+        for (Slice partition : Slice.ALL.split(partitionBits)) {
+            RunBuffer records = new RunBuffer();
+            for (Slice slice : partition.split(bits)) {
+                Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
+                MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+                node.compute(() -> records.addAll(cursor, keep));
+            }
+            output.add(partition.index(), records);
         }
         return output.finish();
     }
@@ -99,8 +104,11 @@ public final class Compactor {
                 firstEdit < 0 ? Horizon.of(node.catalog()).outcomes().expiredBefore() : 0;
         Sieve sieve = (layers, slice) -> {
             Set<Key> purged = needlessDeletions(table, layers, slice, purgeThrough);
-            return at ->
-                    at.version() >= expiredBefore && !(at.kind() == Layer.Kind.DELETES && purged.contains(at.key()));
+            return at -> at.version() >= expiredBefore
+                    && !(at.version() <= purgeThrough
+                            && (at.kind() == Layer.Kind.DELETES
+                                    ? purged.contains(at.key())
+                                    : at.value().holdsNothing()));
         };
         try (Output output = new Output()) {
             Run run = merge(node, merge.inputs(), table.hash(), output::objects, sieve);
@@ -110,7 +118,10 @@ public final class Compactor {
                 staging.await();
             }
             List<PointerStore.Condition> guards = output.claim == null ? List.of() : List.of(output.claim.guard());
-            writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, purgeThrough, guards));
+            writes.send(
+                    merge.table(),
+                    new Operation.Compact(
+                            merge.inputs(), run, purgeThrough, table.base().version(), guards));
         }
         return true;
     }
@@ -119,11 +130,11 @@ public final class Compactor {
     private long forgettableVersion(TableName name, Table table) {
         long openBases =
                 Upload.of(node.catalog(), name).mapToLong(Upload::base).min().orElse(Long.MAX_VALUE);
-        long oldest = history.oldestVersion(table);
+        long oldest = history.oldestCommit(table);
         return oldest <= 1 ? 0 : Math.min(openBases, oldest);
     }
 
-    /** Old deletions of keys that the base doesn't hold. In the oldest run, they hide nothing. */
+    /** Old deletions of keys that no file has had since, which so have no notes. In the oldest run, they hide nothing. */
     private Set<Key> needlessDeletions(Table table, List<Layer> layers, Slice slice, long through) {
         Set<Key> keys = new HashSet<>();
         List<Layer> deletes = layers.stream()
@@ -142,8 +153,10 @@ public final class Compactor {
             return true;
         });
         keys.removeAll(node.layers()
-                .find(Table.layers(List.of(), table.base().files()), keys, Lane.BULK)
+                .find(Run.layers(table.base().notes()), keys, Lane.BULK)
                 .keySet());
+        keys.removeAll(
+                node.layers().fileRows(table.base().file(), keys, Lane.BULK).keySet());
         return keys;
     }
 

@@ -135,7 +135,7 @@ final class Marks {
         live.dataFiles().addAll(reach.dataFiles());
         reach.past().stream()
                 .filter(base -> base.endRevision() >= historyRevision)
-                .forEach(base -> live.pastBases().add(base.owner()));
+                .forEach(base -> live.pastBases().addAll(base.owners()));
     }
 
     /** The size of a table's copy at the last look, or 0. Any thread. */
@@ -173,7 +173,7 @@ final class Marks {
         Base base = table.base();
         List<FileRef> files = snapshot.files();
         files.add(stored);
-        files.addAll(base.files().files());
+        files.addAll(base.files());
         Set<Long> owners = new HashSet<>();
         List<Address.Stored> dataFiles = new ArrayList<>();
         long oldestClaim = Long.MAX_VALUE;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.rewrite.Replacement;
 import almanac.engine.task.Tasks;
 import almanac.format.Cells;
 import almanac.format.Key;
@@ -30,11 +31,12 @@ public record Preview(long added, long changed, long removed, List<Sample> sampl
             @Nullable Map<String, String> after) {}
 
     /** Compares a table with the layers that would take its place. */
-    static Preview compare(Node node, Table table, Schema schema, List<Layer> after) {
+    static Preview compare(Node node, Table table, Replacement replacement, List<Layer> after) {
+        Schema schema = replacement.schema();
         List<Layer> before = table.layers();
         long sliceBytes = node.sizes().sliceBytes();
         int bits = Math.max(Slice.bitsFor(before, sliceBytes), Slice.bitsFor(after, sliceBytes));
-        Tally total = new Tally(table.exists() ? table.schema() : schema, schema);
+        Tally total = new Tally(table.exists() ? table.schema().renamed(replacement.renames()) : schema, schema);
         Tasks.forEach(node.scheduler(), 1 << bits, 8, index -> {
             Slice slice = new Slice(bits, index);
             MergeCursor left = node.layers().open(before, table.hash(), slice, ObjectStore.Lane.BULK);
@@ -65,8 +67,8 @@ public record Preview(long added, long changed, long removed, List<Sample> sampl
                 int order = before == null ? 1 : after == null ? -1 : before.compareTo(after);
                 note(
                         requireNonNull(order <= 0 ? before : after),
-                        order <= 0 ? left.value().cells() : null,
-                        order >= 0 ? right.value().cells() : null);
+                        order <= 0 ? left.cells() : null,
+                        order >= 0 ? right.cells() : null);
                 if (order <= 0) {
                     before = left.nextRow() ? left.key() : null;
                 }

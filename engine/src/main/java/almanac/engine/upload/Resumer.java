@@ -15,6 +15,7 @@ import almanac.engine.commit.Outcome;
 import almanac.engine.port.Body;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowSorter;
+import almanac.engine.rewrite.Replacement;
 import almanac.engine.task.Tasks;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -88,7 +89,7 @@ final class Resumer {
     /** Every attempt has an epoch of its own, so that no two write an object of one name. */
     private void takeOn(Versioned<Upload> record) {
         Upload.Progress was = record.get().progress();
-        Upload.Progress mine = new Upload.Progress(was.state(), node.id(), was.epoch() + 1, was.parts(), was.built());
+        Upload.Progress mine = new Upload.Progress(was.state(), node.id(), was.epoch() + 1, was.parts(), was.saved());
         // A conflict may be with this very swap, so the record decides.
         node.catalog().swap(new Transaction().replace(record, record.get().at(mine)));
         Versioned<Upload> taken = node.catalog().read(Upload.FAMILY, record.name());
@@ -99,7 +100,7 @@ final class Resumer {
 
     private Outcome finish(UploadWorkflow workflow) {
         try {
-            Replacement built = workflow.upload().progress().built();
+            Replacement built = workflow.upload().progress().saved();
             return workflow.stageAndCommit(built != null ? built : build(workflow), List.of());
         } catch (AlmanacException e) {
             if (!e.code().isRefusal() && e.code() != ErrorCode.STORAGE_FULL) {

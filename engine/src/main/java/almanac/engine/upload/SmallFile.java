@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.rewrite.Replacement;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
@@ -14,6 +15,8 @@ public record SmallFile(List<String> header, long seed, Replacement built, Strin
     /** Whether it is what the upload would build for this table. Throws the refusal, if there is one, of its columns. */
     public boolean suits(Upload upload, Table table) {
         Schema schema = upload.schemaFor(table, header);
-        return seed == table.snapshot().seed() && schema.equals(built.schema());
+        return seed == table.snapshot().seed()
+                && schema.equals(built.schema())
+                && upload.renames(table).equals(built.renames());
     }
 }

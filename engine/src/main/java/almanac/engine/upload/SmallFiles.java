@@ -6,6 +6,8 @@ import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowSorter;
+import almanac.engine.rewrite.Replacement;
+import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
 import almanac.format.Schema;
@@ -57,7 +59,8 @@ final class SmallFiles {
             return null;
         }
         FileRef file = FileRef.inlineKeyed(node.await(sort.file(0)));
-        Replacement built = new Replacement(schema, new FileSet(List.of(file)), List.of());
+        Replacement built = Replacement.of(
+                schema, draft.renames(table), new FileLayer(new FileSet(List.of(file)), !spill.endsInsideLine()));
         return file.length() > roomBytes
                 ? null
                 : new SmallFile(header, table.snapshot().seed(), built, spill.digest());

@@ -1,19 +1,26 @@
 package almanac.engine.upload;
 
+import static java.util.Objects.requireNonNullElse;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.Problem;
+import almanac.engine.Settings;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
 import almanac.engine.history.History;
+import almanac.engine.rewrite.Replacement;
+import almanac.format.Rename;
 import almanac.format.Schema;
 import almanac.format.Table;
+import almanac.format.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * The record of an upload or a restore that hasn't ended. It is also the claim on the upload's objects. Its end deletes
  * it, and is saved among the table's outcomes.
  *
- * @param overwrite whether the file replaces edits at or before the base
+ * @param overwrite whether the file ends all edits at or before the base
+ * @param policy from its options, the table's settings and the cluster's, as they were when it was opened
  */
 public record Upload(
         long id,
@@ -33,9 +41,15 @@ public record Upload(
         Request request,
         UploadOptions options,
         boolean overwrite,
+        EditPolicy policy,
         long base,
         Progress progress) {
     public static final Family<Upload> FAMILY = Family.of("upload/", Upload.class);
+
+    /** A record from 0.1.0 has no policy. */
+    public Upload {
+        policy = requireNonNullElse(policy, EditPolicy.UNSET);
+    }
 
     public enum Kind {
         /** Lives and dies with its request; a retry is a new upload with the same base. */
@@ -58,14 +72,14 @@ public record Upload(
      *
      * @param epoch rises each time that a builder takes the upload on
      * @param parts how many the client committed
-     * @param built the saved data files, from {@code STAGING} on
+     * @param saved the saved data files, from {@code STAGING} on
      */
     public record Progress(
             State state,
             String builder,
             int epoch,
             int parts,
-            @Nullable Replacement built) {}
+            @Nullable Replacement saved) {}
 
     /** Whether the mirror has the upload's record. */
     public static boolean isRecorded(Catalog catalog, long id) {
@@ -82,8 +96,13 @@ public record Upload(
         Problem problem = end.problem();
         return problem == null
                 || switch (problem.code()) {
-                    case CONFLICT, SCHEMA_MISMATCH, TABLE_NOT_FOUND, INVALID_BASE, VERSION_EXPIRED, VERSION_NOT_FOUND ->
-                        true;
+                    case CONFLICT,
+                            SCHEMA_MISMATCH,
+                            TOO_FEW_ROWS,
+                            TABLE_NOT_FOUND,
+                            INVALID_BASE,
+                            VERSION_EXPIRED,
+                            VERSION_NOT_FOUND -> true;
                     default -> false;
                 };
     }
@@ -102,13 +121,27 @@ public record Upload(
     }
 
     /** As it is opened, at that version and under those settings, where its options leave them a say. */
-    public Upload from(long version, Placement settings) {
+    public Upload from(long version, Placement settings, Settings cluster) {
         long chosen = Objects.requireNonNullElse(options.base(), version);
-        return new Upload(id, table, kind, request, options, options.overwrites(settings), chosen, progress);
+        EditPolicy inForce =
+                options.ruleOptions().policy().or(settings.policy()).or(cluster.policy());
+        return new Upload(id, table, kind, request, options, options.overwrites(settings), inForce, chosen, progress);
+    }
+
+    /** On which it meets the table's edits, once its file has arrived at that time of day. */
+    public Terms terms(long nowMillis) {
+        Terms.Earlier unlessOverwritten = options.base() != null ? Terms.Earlier.STAY_IF_REPEATED : Terms.Earlier.STAND;
+        Terms.Earlier earlier = overwrite ? Terms.Earlier.END : unlessOverwritten;
+        return new Terms(
+                base,
+                isRestore() ? Terms.Earlier.GIVE_WAY : earlier,
+                policy.effectiveOnClash(),
+                Math.round(policy.effectiveSettleHours() * 3_600_000),
+                nowMillis);
     }
 
     Upload at(Progress next) {
-        return new Upload(id, table, kind, request, options, overwrite, base, next);
+        return new Upload(id, table, kind, request, options, overwrite, policy, base, next);
     }
 
     public Outcome.Ended aborted() {
@@ -153,12 +186,25 @@ public record Upload(
         }
     }
 
-    /** Throws the refusal, if there is one, of a change to these columns. */
-    public void checkColumns(Table current, Schema uploaded) {
-        if (!current.exists() || current.schema().hasShapeOf(uploaded)) {
+    /** As {@link #check(Table)}, and for what is to replace the table's file. */
+    public void check(Table current, Replacement replacement) {
+        check(current);
+        checkColumns(current, replacement.renames(), replacement.schema());
+        FileGuards.checkExpected(options.ruleOptions().expectRows(), replacement.file());
+        if (!policy.allowsShrink() && !options.allowEmpty()) {
+            FileGuards.checkShrink(current.base().file(), replacement.file());
+        }
+    }
+
+    List<Rename> renames(Table current) {
+        return options.ruleOptions().renamesIn(current.base().schema());
+    }
+
+    private void checkColumns(Table current, List<Rename> renames, Schema uploaded) {
+        Schema schema = current.exists() ? current.schema().renamed(renames) : uploaded;
+        if (schema.hasShapeOf(uploaded)) {
             return;
         }
-        Schema schema = current.schema();
         if (!Schema.fold(schema.key()).equals(Schema.fold(uploaded.key()))) {
             // A restore brings its own key, unless there are edits to rebase onto it.
             if (isRestore() && current.version() == base) {
@@ -167,7 +213,8 @@ public record Upload(
             throw conflict(
                     current,
                     "The table's key column is " + Problem.quote(schema.key()) + ", not "
-                            + Problem.quote(uploaded.key()) + ". To change the key, drop the table first.");
+                            + Problem.quote(uploaded.key())
+                            + ". If it was renamed, say so with rename=old:new. To change the key, drop the table first.");
         }
         if (!options.allowSchemaChange()) {
             throw mismatch(schema, uploaded.columns());
@@ -176,9 +223,11 @@ public record Upload(
 
     /** The columns that the table gets from a header: those that it has keep their order and spelling. */
     Schema schemaFor(Table current, List<String> header) {
+        List<Rename> renames = renames(current);
+        Schema own = current.exists() ? current.schema().renamed(renames) : null;
         List<String> columns = new ArrayList<>();
-        if (current.exists()) {
-            current.schema().columns().stream()
+        if (own != null) {
+            own.columns().stream()
                     .filter(column -> Schema.indexOf(header, column) >= 0)
                     .forEach(columns::add);
         }
@@ -186,20 +235,22 @@ public record Upload(
                 .filter(name -> Schema.indexOf(columns, name) < 0)
                 .toList()
                 .forEach(columns::add);
-        String key = Objects.requireNonNullElse(
-                options.key(), current.exists() ? current.schema().key() : header.getFirst());
+        String key = Objects.requireNonNullElse(options.key(), own != null ? own.key() : header.getFirst());
         int keyIndex = Schema.indexOf(columns, key);
-        if (keyIndex < 0 && current.exists() && Schema.indexOf(current.schema().columns(), key) >= 0) {
+        if (keyIndex < 0 && own != null && Schema.indexOf(own.columns(), key) >= 0) {
             throw options.allowSchemaChange()
-                    ? conflict(current, "The file lacks the key column " + Problem.quote(key) + ".")
-                    : mismatch(current.schema(), header);
+                    ? conflict(
+                            current,
+                            "The file lacks the key column " + Problem.quote(key)
+                                    + ". If it was renamed, say so with rename=old:new.")
+                    : mismatch(own, header);
         }
         if (keyIndex < 0) {
             throw ErrorCode.UNKNOWN_COLUMN.because("The key " + Problem.quote(key)
                     + " is not among the file's columns, " + Problem.quote(header) + ".");
         }
         Schema schema = new Schema(columns, keyIndex);
-        checkColumns(current, schema);
+        checkColumns(current, renames, schema);
         return schema;
     }
 
@@ -213,7 +264,10 @@ public record Upload(
         return ErrorCode.SCHEMA_MISMATCH.because("The file's columns differ from the table's:"
                 + (missing.isEmpty() ? "" : " it lacks " + Problem.quote(missing) + ";")
                 + (added.isEmpty() ? "" : " it adds " + Problem.quote(added) + ";")
-                + " fix the header, or change the table's columns with allow_schema_change=true.");
+                + " fix the header, or change the table's columns with allow_schema_change=true."
+                + (missing.isEmpty() || added.isEmpty()
+                        ? ""
+                        : " A renamed column keeps its edits with rename=old:new."));
     }
 
     private AlmanacException expired() {

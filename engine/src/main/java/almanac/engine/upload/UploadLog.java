@@ -6,6 +6,7 @@ import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.TableName;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
@@ -20,6 +21,7 @@ import almanac.engine.quota.Shares;
 import almanac.format.Fate;
 import almanac.format.Key;
 import almanac.format.KeyHash;
+import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -76,7 +78,7 @@ public final class UploadLog {
                 null);
     }
 
-    /** The rows that an upload rebased, kept or overwrote. */
+    /** The rows that an upload counted. */
     public Page<ReportedRow> report(TableName table, long id, @Nullable String cursor, int limit) {
         Outcome.Ended end = status(table, id).end();
         Schema schema = end == null ? null : end.schema();
@@ -91,6 +93,7 @@ public final class UploadLog {
                 hash,
                 fromHash,
                 limit,
+                MergeCursor::next,
                 at -> new ReportedRow(at.key().text(), schema, Fate.decode(at.value())),
                 Page::cursor));
     }
@@ -143,7 +146,8 @@ public final class UploadLog {
         // The quotas must count an upload that ended a moment ago.
         barriers.pass();
         Upload.Progress progress = new Upload.Progress(Upload.State.OPEN, node.id(), 0, 0, null);
-        return new Upload(Ids.next(node.scheduler()), table, kind, request, options, false, 0, progress);
+        return new Upload(
+                Ids.next(node.scheduler()), table, kind, request, options, false, EditPolicy.UNSET, 0, progress);
     }
 
     /** The upload's record in the mirror. Another table's upload is as good as none. */

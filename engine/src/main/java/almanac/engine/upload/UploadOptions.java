@@ -26,12 +26,13 @@ public record UploadOptions(
         boolean allowSchemaChange,
         @Nullable String delimiter,
         @Nullable String charset,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CsvLayout layout) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CsvLayout layout,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RuleOptions rule) {
 
     /** Those of a restore, which brings its own columns and takes no account of earlier edits. */
     public static UploadOptions ofRestore(@Nullable Long base, @Nullable Boolean refuse) {
         return new UploadOptions(
-                null, base, refuse, true, false, true, RowSorter.Duplicates.REFUSE, true, true, null, null, null);
+                null, base, refuse, true, false, true, RowSorter.Duplicates.REFUSE, true, true, null, null, null, null);
     }
 
     boolean refuses() {
@@ -39,7 +40,11 @@ public record UploadOptions(
     }
 
     boolean overwrites(Placement settings) {
-        return base != null || (overwriteEdits != null ? overwriteEdits : settings.overwriteEdits());
+        return overwriteEdits != null ? overwriteEdits : settings.overwriteEdits();
+    }
+
+    RuleOptions ruleOptions() {
+        return rule == null ? RuleOptions.UNSTATED : rule;
     }
 
     RowSorter.Dialect dialectOfFile(Encoding sent) {

@@ -1,5 +1,9 @@
 package almanac.engine.upload;
 
+import almanac.engine.commit.Outcome;
+import almanac.engine.rewrite.Rebased;
+import almanac.engine.rewrite.Replacement;
+import almanac.format.Schema;
 import almanac.format.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The reply to an upload or a restore.
  *
  * @param rows the file's distinct keys
+ * @param previousRows those of the previous file
+ * @param schema null only in a result that 0.1.0 saved
  * @param preview only for a dry run, whose {@code version} is the one that it was compared with
  */
 public record UploadResult(
@@ -15,6 +21,8 @@ public record UploadResult(
         long base,
         boolean created,
         long rows,
+        long previousRows,
+        @Nullable Schema schema,
         Rebased.Counts edits,
         @Nullable Preview preview) {
 
@@ -30,8 +38,14 @@ public record UploadResult(
                 version,
                 upload.base(),
                 !before.exists(),
-                replacement.data().rows(),
+                replacement.file().rows(),
+                before.base().file().rows(),
+                replacement.schema(),
                 rebased.counts(),
                 preview);
+    }
+
+    public Outcome.Ended end(Upload.State state, Rebased rebased, @Nullable String digest) {
+        return new Outcome.Ended(upload, state, base, this, null, digest, schema, rebased.report());
     }
 }

@@ -14,19 +14,24 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Quotas;
+import almanac.engine.rewrite.Rebased;
+import almanac.engine.rewrite.Rebaser;
+import almanac.engine.rewrite.Replacement;
 import almanac.engine.serve.Staging;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.task.Tasks;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
+import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
+import almanac.format.KeyHash;
 import almanac.format.Layer;
+import almanac.format.Rename;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, and its rows are sorted as they arrive.
  *   <li><b>Build</b>: the rows become data files, each saved and then fetched by the copies, while edits flow on.
- *       The table's edits are rebased onto the files as they come.
- *   <li><b>Stage</b>: the edits that came meanwhile are rebased, and the copies finish fetching.
+ *
+ *   <li><b>Stage</b>: the table's edits are rebased, then those that came meanwhile, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
  *
@@ -58,7 +63,7 @@ final class UploadWorkflow {
     private Upload upload;
     private PointerStore.Condition guard;
     private @Nullable String digest;
-    private Rebased rebased = Rebased.NOTHING;
+
     private int files;
     private int filesDone;
     private long roomBytes;
@@ -101,22 +106,13 @@ final class UploadWorkflow {
         roomBytes = quotas.roomFor(upload.table());
         RowSorter.Sort sort = sorter.sort(spills, upload.options().duplicates());
         files = 1 << sort.partitionBits();
-        GrowingBase base = new GrowingBase(node, sort.partitionBits());
-        Rebaser rebaser = new Rebaser(node, upload, schema, base, () -> objects);
-        CompletableFuture<Rebased> rebasing = node.scheduler().spawn(() -> rebaser.advance(checkedTable(), rebased));
-        try {
-            Tasks.forEach(
-                    node.scheduler(),
-                    files,
-                    sort.parallelism(),
-                    partition -> base.add(partition, save(sort, partition)));
-        } finally {
-            base.abandon();
-            // Its runs may expire during a long build. The next round then starts over, and meets any refusal again.
-            rebased = node.await(rebasing.exceptionally(_ -> Rebased.NOTHING));
-        }
-        Replacement built = new Replacement(schema, base.whole(), List.of());
-        if (upload.resumable() && built.data().files().getFirst().address() instanceof Address.Stored) {
+        FileRef[] saved = new FileRef[files];
+        Tasks.forEach(
+                node.scheduler(), files, sort.parallelism(), partition -> saved[partition] = save(sort, partition));
+        FileLayer file =
+                new FileLayer(new FileSet(List.of(saved)), spills.stream().noneMatch(RowSorter.Spill::endsInsideLine));
+        Replacement built = Replacement.of(schema, upload.renames(checkedTable()), file);
+        if (upload.resumable() && file.files().getFirst().address() instanceof Address.Stored) {
             checkpoint(built);
         }
         // The caller now frees the rows, which can stall a virtual machine's network for many seconds.
@@ -125,34 +121,43 @@ final class UploadWorkflow {
     }
 
     /** Takes on another version's rows. Its data files are shared; what lies in packs and runs is copied. */
-    Replacement borrow(Table source) {
-        FileSet data = source.base()
-                .files()
+    Replacement borrow(Table source, List<Rename> renames) {
+        FileLayer data = source.base()
+                .file()
                 .map(file -> file.address() instanceof Address.Packed
                         ? file.at(new Address.Inline(node.await(node.files().readOnce(file, ObjectStore.Lane.BULK))))
                         : file);
-        Run carried =
-                Compactor.merge(node, source.snapshot().edits(), source.hash(), () -> objects, (_, _) -> _ -> true);
-        staging.add(carried.files());
-        return new Replacement(source.schema(), data, carried.isEmpty() ? List.of() : List.of(carried));
+        List<Run> carried = copy(source.snapshot().edits(), source.hash());
+        carried.forEach(run -> staging.add(run.files()));
+        return new Replacement(
+                source.schema(), renames, data, carried, copy(source.base().notes(), source.hash()));
+    }
+
+    private List<Run> copy(List<Run> runs, KeyHash hash) {
+        Run merged = Compactor.merge(node, runs, hash, () -> objects, (_, _) -> _ -> true);
+        return merged.isEmpty() ? List.of() : List.of(merged);
     }
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
-        Rebaser rebaser = new Rebaser(node, upload, replacement, () -> objects);
+        Rebaser rebaser = new Rebaser(node, replacement, () -> objects);
         Table table = checkedTable();
-        rebased = rebaser.advance(table, rebased);
+        upload.check(table, replacement);
+        Rebased rebased = rebaser.advance(
+                table, Rebased.nothing(upload.terms(node.scheduler().wallMillis())));
         if (upload.options().dryRun()) {
-            List<Layer> after = Table.layers(rebased.editsOver(replacement), replacement.data());
-            Preview preview = Preview.compare(node, table, replacement.schema(), after);
+            List<Layer> after = Table.layers(rebased.editsOver(table, replacement), replacement.file());
+            Preview preview = Preview.compare(node, table, replacement, after);
             UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
-            return close(rebased.end(upload, Upload.State.ABORTED, result, replacement, digest));
+            return close(result.end(Upload.State.ABORTED, rebased, digest));
         }
-        staging.add(replacement.data().files());
+        staging.add(replacement.file().files());
         for (int round = 1; round < MAX_ROUNDS; round++) {
             rebased.edits().forEach(run -> staging.add(run.files()));
             staging.await();
             long startMillis = node.nowMillis();
-            rebased = rebaser.advance(checkedTable(), rebased);
+            table = checkedTable();
+            upload.check(table, replacement);
+            rebased = rebaser.advance(table, rebased);
             if (node.nowMillis() - startMillis <= QUICK_ROUND_MILLIS) {
                 break;
             }

@@ -18,7 +18,10 @@ import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowSorter;
-import almanac.format.FileSet;
+import almanac.engine.rewrite.Replacement;
+import almanac.format.Base;
+import almanac.format.FileLayer;
+import almanac.format.Rename;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
@@ -103,11 +106,15 @@ public final class Uploads {
             workflow.upload().checkOpening(current, history);
             if (restore.undo() != 0 && restore.version() == 0) {
                 // The upload made the table, so only the edits since are left.
-                return workflow.stageAndCommit(new Replacement(current.schema(), FileSet.EMPTY, List.of()), List.of());
+                return workflow.stageAndCommit(Replacement.of(current.schema(), List.of(), FileLayer.EMPTY), List.of());
             }
+            List<Rename> renamesBack = restore.undo() != 0 && current.base().content() instanceof Base.Live undone
+                    ? undone.renames().stream().map(Rename::reversed).toList()
+                    : List.of();
             try (History.Pinned source = history.pin(table, restore.version())) {
                 return workflow.stageAndCommit(
-                        workflow.borrow(source.table()), List.of(source.claim().guard()));
+                        workflow.borrow(source.table(), renamesBack),
+                        List.of(source.claim().guard()));
             }
         };
         return attempt(draft, () -> null, work).orThrow();

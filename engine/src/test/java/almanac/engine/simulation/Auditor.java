@@ -7,6 +7,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
@@ -198,6 +199,7 @@ final class Auditor {
                 Request.of(ask.caller, options),
                 options,
                 options.base() != null || Objects.requireNonNullElse(options.overwriteEdits(), ask.ledger.overwrites),
+                EditPolicy.UNSET,
                 end.base(),
                 null);
     }
@@ -313,6 +315,7 @@ final class Auditor {
     /** Reads each file whole and lays the layers over each other, so that it shares no merging with the engine. */
     private Map<String, Map<String, String>> rowsOf(Table table) {
         Map<String, Map<String, String>> rows = new TreeMap<>();
+        Map<String, byte[]> fileRows = new TreeMap<>();
         for (Layer layer : table.layers().reversed()) {
             for (FileRef file : layer.files().files()) {
                 byte[] bytes = cluster.objects.read(file);
@@ -321,10 +324,13 @@ final class Auditor {
                     int keyLength = records.count();
                     int valueLength = records.count();
                     int end = records.position() + keyLength + valueLength;
-                    byte[] cells = new Value(layer.kind(), Arrays.copyOfRange(bytes, end - valueLength, end)).cells();
-                    rows.compute(
-                            new String(bytes, records.position(), keyLength, UTF_8),
-                            (_, _) -> cells == null ? null : Model.row(table.schema(), Cells.decode(cells)));
+                    String key = new String(bytes, records.position(), keyLength, UTF_8);
+                    byte[] cells = new Value(layer.kind(), Arrays.copyOfRange(bytes, end - valueLength, end))
+                            .cellsOver(fileRows.get(key));
+                    if (layer.kind().isOfFile()) {
+                        fileRows.put(key, cells);
+                    }
+                    rows.compute(key, (_, _) -> cells == null ? null : Model.row(table.schema(), Cells.decode(cells)));
                     records = new Decoder(bytes, end);
                 }
             }

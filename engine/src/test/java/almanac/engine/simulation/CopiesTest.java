@@ -160,7 +160,9 @@ class CopiesTest {
             scene.call(engine -> {
                 Catalog catalog = engine.node().catalog();
                 return catalog.swap(new Transaction()
-                        .replace(catalog.read(Placement.FAMILY, TABLE.toString()), new Placement(2, false, others)));
+                        .replace(
+                                catalog.read(Placement.FAMILY, TABLE.toString()),
+                                Placement.of(2).heldBy(others)));
             });
             scene.cluster.within(1000, "the copy is gone", () -> Scene.copy(leaving, "k0") == null);
 

@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import almanac.engine.Caller;
 import almanac.engine.Engine;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.commit.Edit;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,7 @@ final class Editor {
         work.client.once(
                 "configure",
                 work.cluster.machines,
-                engine -> engine.tables().configure(ledger.name, caller, copies, overwrite),
+                engine -> engine.tables().configure(ledger.name, caller, copies, overwrite, EditPolicy.UNSET),
                 work.readers.notFoundOnlyIfAbsent(ledger));
     }
 

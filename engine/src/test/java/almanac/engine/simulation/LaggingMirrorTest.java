@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
 import java.util.Map;
@@ -37,10 +38,12 @@ class LaggingMirrorTest {
     void uploadFollowsASettingThatTheCommitterHasNotSeen() {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));
-            scene.call(engine -> engine.tables().configure(TABLE, new Caller("admin", "on"), null, true));
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("admin", "on"), null, true, EditPolicy.UNSET));
             scene.put("k0", "a=2");
             Network.Hold feed = holdCommittersFeed(scene);
-            scene.call(engine -> engine.tables().configure(TABLE, new Caller("admin", "off"), null, false));
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("admin", "off"), null, false, EditPolicy.UNSET));
             CompletableFuture<Long> upload = scene.start(scene.upload(TABLE, "", file(1, "1")));
             scene.outside.sleep(300);
             feed.release();

@@ -75,6 +75,7 @@ record Model(
             check(step, row);
             Map<String, Boolean> written = new TreeMap<>();
             switch (edit.op()) {
+                case CLEAR -> throw new IllegalArgumentException("this model holds no edits to clear");
                 case DELETE -> next.remove(edit.key());
                 case PUT -> {
                     next.put(edit.key(), project(edit.row(), columns));

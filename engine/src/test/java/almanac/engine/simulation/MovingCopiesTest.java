@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.Caller;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
 import java.util.List;
@@ -17,7 +18,8 @@ class MovingCopiesTest {
     void onlyCopyStaysOnADrainingNodeUntilItsSuccessorHasCaughtUp() {
         Scene.large(scene -> {
             scene.replace("", file(20, "1"));
-            scene.call(engine -> engine.tables().configure(TABLE, new Caller("admin", "one copy"), 1, null));
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("admin", "one copy"), 1, null, EditPolicy.UNSET));
             scene.cluster.within(
                     10_000, "one copy is left", () -> holders(scene).size() == 1);
             Machine draining = scene.cluster.machine(holders(scene).getFirst());

@@ -11,6 +11,7 @@ import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.StoredFiles;
 import almanac.format.Address;
+import almanac.format.Cells;
 import almanac.format.Entry;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
@@ -18,6 +19,7 @@ import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.Layer;
 import almanac.format.MergeCursor;
+import almanac.format.Row;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import java.util.Arrays;
@@ -40,7 +42,7 @@ class RangedReadsTest {
     @Test
     void flipOfAnyByteOfAFileInAPackIsRefusedAndNeverRead() {
         RunBuffer run = new RunBuffer();
-        KEYS.forEach(key -> run.add(key, Entry.put(1, List.of("value of " + key.text()))));
+        KEYS.forEach(key -> run.add(key, Entry.put(1, Row.of(List.of("value of " + key.text())))));
         FileRef inline = run.take(0).inserts();
         byte[] sound = ((Address.Inline) inline.address()).bytes();
         World.run(1, outside -> {
@@ -51,7 +53,7 @@ class RangedReadsTest {
                 System.arraycopy(sound, 0, pack, 5, sound.length);
                 pack[5 + at] ^= (byte) (1 << outside.world.dice.between(0, 7));
                 outside.await(store.put(ObjectNames.pack(at, 0), pack, Lane.PROMPT));
-                LayerReader reader = new LayerReader(outside, new StoredFiles(store));
+                LayerReader reader = new LayerReader(outside, new StoredFiles(store), 1 << 20);
                 List<Layer> layers = List.of(
                         new Layer(Layer.Kind.INSERTS, new FileSet(List.of(inline.at(new Address.Packed(at, 0, 5))))));
                 assertThat(Arrays.asList(
@@ -81,14 +83,14 @@ class RangedReadsTest {
     private static Map<Key, List<String>> probe(LayerReader reader, List<Layer> layers) {
         Map<Key, List<String>> rows = new TreeMap<>();
         reader.find(layers, KEYS, Lane.PROMPT)
-                .forEach((key, value) -> rows.put(key, value.entry(1).cells()));
+                .forEach((key, value) -> rows.put(key, Cells.decode(value.cellsOver(null))));
         return rows;
     }
 
     private static Map<Key, List<String>> scan(LayerReader reader, List<Layer> layers) {
         Map<Key, List<String>> rows = new TreeMap<>();
         for (MergeCursor at = reader.open(layers, HASH, Slice.ALL, Lane.BULK); at.next(); ) {
-            rows.put(at.key(), at.value().entry(1).cells());
+            rows.put(at.key(), Cells.decode(at.cells()));
         }
         return rows;
     }

@@ -22,6 +22,7 @@ import almanac.engine.upload.UploadResult;
 import almanac.format.Keys;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
+import almanac.format.Terms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +79,16 @@ final class Scene {
 
     private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerFile, Consumer<Scene> script) {
         Settings settings = new Settings(
-                7, historyMillis, DAY_MILLIS, DAY_MILLIS, 3, 1 << 20, sizes, Map.of(), Placement.DEFAULT.copies());
+                7,
+                historyMillis,
+                DAY_MILLIS,
+                DAY_MILLIS,
+                3,
+                1 << 20,
+                sizes,
+                Map.of(),
+                Placement.DEFAULT.copies(),
+                Terms.OnClash.EDIT);
         World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerFile)));
     }
 
@@ -299,6 +309,7 @@ final class Scene {
                 RowSorter.Duplicates.REFUSE,
                 false,
                 given.containsKey("allow_schema_change"),
+                null,
                 null,
                 null,
                 null);

@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.Settings;
 import almanac.engine.catalog.Placement;
 import almanac.engine.task.Tasks;
+import almanac.format.Terms;
 import java.util.Map;
 
 /** One seed's story: clients work through a storm, then the faults stop and everything must come to rest. */
@@ -43,7 +44,8 @@ final class Simulation {
                 dice.oneOf(2000, 1 << 20),
                 sizes,
                 Map.of(),
-                Placement.DEFAULT.copies());
+                Placement.DEFAULT.copies(),
+                Terms.OnClash.EDIT);
     }
 
     private void play() {

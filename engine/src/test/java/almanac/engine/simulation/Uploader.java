@@ -10,7 +10,7 @@ import almanac.engine.Role;
 import almanac.engine.commit.Outcome;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
-import almanac.engine.upload.Rebased;
+import almanac.engine.rewrite.Rebased;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Fate;
@@ -195,10 +195,17 @@ final class Uploader {
                     .filter(kind)
                     .count();
             assertThat(new Rebased.Counts(
-                            count.apply(Fate::rebased), count.apply(Fate::kept), count.apply(Fate::overwritten)))
+                            count.apply(Fate::rebased),
+                            count.apply(Fate::kept),
+                            count.apply(Fate::overwritten),
+                            count.apply(Fate::clashed)))
                     .isEqualTo(result.edits());
             for (UploadLog.ReportedRow row : ask.isDryRun() ? List.<UploadLog.ReportedRow>of() : reply.value()) {
-                assertThat(Model.row(row.schema(), row.fate().after()))
+                assertThat(Model.row(
+                                row.schema(),
+                                row.fate().after() == null
+                                        ? null
+                                        : row.fate().after().texts()))
                         .isEqualTo(ask.ledger.at(result.version()).rows().get(row.key()));
             }
         });

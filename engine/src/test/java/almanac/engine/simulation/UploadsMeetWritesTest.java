@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.port.Body;
+import almanac.engine.rewrite.Rebased;
 import almanac.engine.upload.Preview;
-import almanac.engine.upload.Rebased;
 import almanac.engine.upload.UploadResult;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +30,7 @@ class UploadsMeetWritesTest {
             scene.put("x", "a=mine");
             scene.delete("y");
             scene.delete("z");
-            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(3, 0, 0));
+            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(3, 0, 0, 0));
             assertThat(scene.rows()).containsExactly("x,mine,");
         });
     }
@@ -95,30 +95,30 @@ class UploadsMeetWritesTest {
             scene.put("z", "a=mine");
             for (int night = 0; night < 2; night++) {
                 assertThat(scene.replace("", "id,a,b", "x,1,1", "y,1,1").edits())
-                        .isEqualTo(new Rebased.Counts(0, 3, 0));
+                        .isEqualTo(new Rebased.Counts(0, 3, 0, 0));
                 assertThat(scene.rows()).containsExactly("x,mine,1", "z,mine,");
             }
         });
     }
 
     @Test
-    void fileChangesOnlyTheCellsThatItChanged() {
+    void fileChangesOnlyTheCellsThatNoEditHolds() {
         play(scene -> {
             scene.patch("x", "a=mine");
             scene.patch("y", "a=mine");
             scene.replace("", "id,a,b", "x,1,2", "y,2,1");
-            assertThat(scene.rows()).containsExactly("x,mine,2", "y,2,1");
+            assertThat(scene.rows()).containsExactly("x,mine,2", "y,mine,1");
         });
     }
 
     @Test
-    void fileThatAddsRemovesOrRewritesARowStandsAndSaysSo() {
+    void fileThatAddsRemovesOrRewritesAnEditedRowDropsNoEdit() {
         play(scene -> {
             scene.patch("x", "a=mine");
             scene.delete("y");
             scene.put("z", "a=mine");
-            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits()).isEqualTo(new Rebased.Counts(0, 0, 3));
-            assertThat(scene.rows()).containsExactly("y,2,1", "z,2,2");
+            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits()).isEqualTo(new Rebased.Counts(0, 3, 0, 2));
+            assertThat(scene.rows()).containsExactly("x,mine,1", "z,mine,");
         });
     }
 
@@ -128,7 +128,8 @@ class UploadsMeetWritesTest {
                 .forEach(query -> play(scene -> {
                     scene.patch("x", "a=mine");
                     scene.put("z", "a=mine");
-                    assertThat(scene.replace(query, "id,a,b", "x,1,1").edits()).isEqualTo(new Rebased.Counts(0, 0, 2));
+                    assertThat(scene.replace(query, "id,a,b", "x,1,1").edits())
+                            .isEqualTo(new Rebased.Counts(0, 0, 2, 0));
                     assertThat(scene.rows()).containsExactly("x,1,1");
                 }));
     }
@@ -184,8 +185,8 @@ class UploadsMeetWritesTest {
 
             Scene.OpenUpload upload = scene.open("", "id,a,b", "x,2,1", "y,1,1");
             scene.patch("x", "b=racing");
-            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(1, 0, 1));
-            assertThat(scene.rows()).containsExactly("x,2,racing", "y,1,1");
+            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(1, 1, 0, 1));
+            assertThat(scene.rows()).containsExactly("x,mine,racing", "y,1,1");
         });
     }
 

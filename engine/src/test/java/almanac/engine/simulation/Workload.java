@@ -129,6 +129,7 @@ final class Workload {
                 dice.chance(0.7),
                 null,
                 null,
+                null,
                 null);
         List<String> header = namesKey ? dice.shuffled(headerFor(shape)) : headerFor(shape);
         return new Intent.Replace(

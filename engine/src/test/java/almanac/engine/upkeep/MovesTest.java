@@ -97,7 +97,7 @@ class MovesTest {
     }
 
     private void add(String name, long bytes, long keysPerSecond, String... holders) {
-        tables.put(name, new Moves.Held(name, new Placement(3, false, List.of(holders)), bytes, keysPerSecond));
+        tables.put(name, new Moves.Held(name, Placement.DEFAULT.heldBy(List.of(holders)), bytes, keysPerSecond));
     }
 
     private List<String> holders(String table) {

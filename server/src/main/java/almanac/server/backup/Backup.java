@@ -141,7 +141,7 @@ public final class Backup {
     private SavedTable read(String name, Pointer pointer) {
         Snapshot snapshot = SavedTable.withoutHistory(Snapshot.decode(bytesOf(pointer.snapshot())));
         Base base = Base.decode(bytesOf(snapshot.base()));
-        FileRef baseFile = base.withFiles(base.files().map(this::unpack)).encode();
+        FileRef baseFile = base.move(this::unpack, this::unpack).encode();
         return new SavedTable(name, snapshot.move(baseFile, this::unpack, this::unpack));
     }
 

@@ -170,7 +170,7 @@ public final class Recovery {
         Base base = table.base();
         // A name that never was a table has only outcomes, and makes its jump with its first commit.
         if (saved.version() > 0) {
-            base = new Base(version, version, base.schema(), base.files(), List.of(), version);
+            base = new Base(version, version, base.content(), List.of(), version);
             Commit commit = new Commit(
                     Commit.Kind.RECOVER, version, System.currentTimeMillis(), List.of(), 0, 0, Commit.NO_CHANGE);
             saved = new Snapshot(
@@ -184,8 +184,9 @@ public final class Recovery {
                     List.of());
         }
         Snapshot placed = saved.move(saved.base(), segments::place, same -> same);
+        base = base.move(segments::place, same -> same);
         int freshStart = segments.position();
-        base = base.withFiles(base.files().map(segments::place));
+        base = base.move(same -> same, segments::place);
         FileRef baseFile = segments.place(base.encode());
         placed = placed.move(baseFile, same -> same, segments::place);
         int freshBytes = segments.position() - freshStart;
@@ -203,7 +204,7 @@ public final class Recovery {
             Placement was = Placement.FAMILY.decoder().apply(value);
             Collections.rotate(servers, 1);
             List<String> holders = servers.stream().limit(was.copies()).toList();
-            return Placement.FAMILY.encoder().apply(new Placement(was.copies(), was.overwriteEdits(), holders));
+            return Placement.FAMILY.encoder().apply(was.heldBy(holders));
         });
     }
 

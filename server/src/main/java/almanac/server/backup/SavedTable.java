@@ -44,7 +44,7 @@ record SavedTable(String name, Snapshot snapshot) {
 
     /** The files that are objects of their own. */
     List<FileRef> objects() {
-        return Stream.concat(snapshot.files().stream(), base().files().files().stream())
+        return Stream.concat(snapshot.files().stream(), base().files().stream())
                 .filter(file -> file.address() instanceof Address.Stored)
                 .distinct()
                 .toList();

@@ -10,6 +10,8 @@ import java.util.TreeSet;
 final class KnownSettings {
     private static final long TEN_YEARS_SECONDS = 10L * 366 * 24 * 60 * 60;
 
+    private static final String ON_CLASH = "on_clash";
+
     private record Range(long least, long most) {}
 
     private static final Map<String, Range> NUMBERS = withTenantLimits(Map.ofEntries(
@@ -48,6 +50,12 @@ final class KnownSettings {
     /** Throws {@link IllegalArgumentException}, so that a typo can't leave a default in force unnoticed. */
     static void check(String name, String value) {
         Range range = NUMBERS.get(name);
+        if (name.equals(ON_CLASH)) {
+            if (!Set.of("edit", "file", "refuse").contains(value)) {
+                throw new IllegalArgumentException("the setting " + name + " must be edit, file or refuse");
+            }
+            return;
+        }
         if (range == null && !TEXTS.contains(name) && !SWITCHES.contains(name)) {
             throw new IllegalArgumentException("there is no setting '" + name + "'. Use one of " + names());
         }
@@ -62,6 +70,7 @@ final class KnownSettings {
 
     static Set<String> names() {
         Set<String> names = new TreeSet<>(NUMBERS.keySet());
+        names.add(ON_CLASH);
         names.addAll(TEXTS);
         names.addAll(SWITCHES);
         return names;

@@ -122,11 +122,12 @@ final class EditRoutes {
 
     private static Edit ofItem(Fields item) {
         Edit.Op op = Edit.Op.valueOf(
-                item.requiredOneOf("op", "put", "patch", "delete").toUpperCase(Locale.ROOT));
+                item.requiredOneOf("op", "put", "patch", "delete", "clear").toUpperCase(Locale.ROOT));
         Object row = item.get("row");
-        if (op == Edit.Op.DELETE && row != null) {
-            throw ErrorCode.INVALID_REQUEST.because("A delete has no row. Leave it out.");
+        boolean hasRow = op == Edit.Op.PUT || op == Edit.Op.PATCH;
+        if (!hasRow && row != null) {
+            throw ErrorCode.INVALID_REQUEST.because("A " + item.text("op") + " has no row. Leave it out.");
         }
-        return Edit.of(op, item.requiredText("key"), op == Edit.Op.DELETE ? Map.of() : Fields.row(row));
+        return Edit.of(op, item.requiredText("key"), hasRow ? Fields.row(row) : Map.of());
     }
 }

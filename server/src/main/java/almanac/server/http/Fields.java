@@ -7,8 +7,10 @@ import almanac.engine.Problem;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Fields {
     static final Fields NONE = new Fields(Map.of());
 
+    private static final String REPEATABLE = "rename";
     private static final int DEFAULT_PAGE_ITEMS = 100;
     private static final int MAX_PAGE_ITEMS = 10_000;
 
@@ -31,7 +34,8 @@ final class Fields {
         if (query == null) {
             return NONE;
         }
-        Map<String, String> values = new HashMap<>();
+        Map<String, Object> values = new HashMap<>();
+        List<String> repeated = new ArrayList<>();
         for (String pair : query.replace('+', ' ').split("&")) {
             if (pair.isEmpty()) {
                 continue;
@@ -39,7 +43,11 @@ final class Fields {
             int equals = pair.indexOf('=');
             String name = StrictText.percentDecoded(equals < 0 ? pair : pair.substring(0, equals));
             requireKnown("option", name, known);
-            if (values.put(name, equals < 0 ? "" : StrictText.percentDecoded(pair.substring(equals + 1))) != null) {
+            String value = equals < 0 ? "" : StrictText.percentDecoded(pair.substring(equals + 1));
+            if (name.equals(REPEATABLE)) {
+                repeated.add(value);
+                values.put(name, repeated);
+            } else if (values.put(name, value) != null) {
                 throw ErrorCode.INVALID_REQUEST.because("The option " + name + " is given twice. Give it once.");
             }
         }
@@ -121,6 +129,34 @@ final class Fields {
                     name + " must be " + String.join(" or ", choices) + ", not " + Problem.quote(text) + ".");
         }
         return text;
+    }
+
+    /** One of the constants, in lower case. */
+    <T extends Enum<T>> @Nullable T choice(String name, Class<T> type) {
+        String text = oneOf(
+                name,
+                Stream.of(type.getEnumConstants())
+                        .map(constant -> constant.name().toLowerCase(Locale.ROOT))
+                        .toArray(String[]::new));
+        return text == null ? null : Enum.valueOf(type, text.toUpperCase(Locale.ROOT));
+    }
+
+    /** A number from 0, fractions too. */
+    @Nullable
+    Double decimal(String name) {
+        String text = text(name);
+        if (text != null
+                && !(text.matches("\\d+(\\.\\d+)?([eE][-+]?\\d+)?") && Double.isFinite(Double.parseDouble(text)))) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    name + " must be a number from 0, not " + Problem.quote(text) + ".");
+        }
+        return text == null ? null : Double.valueOf(text);
+    }
+
+    /** The values of an option that may be given several times. */
+    @Nullable
+    List<String> repeated(String name) {
+        return values.containsKey(name) ? texts(name) : null;
     }
 
     String requiredOneOf(String name, String... choices) {

@@ -36,6 +36,7 @@ final class HistoryRoutes {
                 read("/history", this::commits).taking(Route.PAGING),
                 read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms"),
                 read("/rows", this::rows).taking(Route.PAGING),
+                read("/edits", this::heldEdits).taking(Route.PAGING).taking("clashes"),
                 read(EXPORT, this::export).taking("version", "spreadsheet"));
     }
 
@@ -91,6 +92,32 @@ final class HistoryRoutes {
         });
     }
 
+    private CompletableFuture<Reply> heldEdits(Exchange exchange) {
+        TableName table = exchange.table();
+        boolean onlyClashes = exchange.options().flag("clashes", false);
+        String cursor = exchange.options().pageCursor();
+        int limit = exchange.options().pageLimit();
+        return exchange.run(
+                () -> engine.reads().heldEdits(table, onlyClashes, cursor, limit),
+                page -> Reply.page("edits", page, HistoryRoutes::heldEdit));
+    }
+
+    private static Map<String, Object> heldEdit(Reads.HeldEdit edit) {
+        return fields(
+                "key",
+                edit.key(),
+                "row",
+                edit.row(),
+                "file_row",
+                edit.fileRow(),
+                "columns",
+                edit.columns(),
+                "clash",
+                edit.clash(),
+                "version",
+                edit.version());
+    }
+
     private CompletableFuture<Reply> export(Exchange exchange) {
         TableName table = exchange.table();
         Long version = exchange.options().number("version");
@@ -122,7 +149,9 @@ final class HistoryRoutes {
 
     private static Map<String, Object> change(Reads.Change change) {
         if (change.key() != null) {
-            String op = change.row() == null ? "delete" : "put";
+            String op = change.partial()
+                    ? (change.row() == null ? "clear" : "patch")
+                    : (change.row() == null ? "delete" : "put");
             return fields("version", change.version(), "op", op, "key", change.key(), "row", change.row());
         }
         Commit commit = change.commit();

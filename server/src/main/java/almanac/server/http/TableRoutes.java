@@ -5,11 +5,14 @@ import static almanac.server.http.Reply.fields;
 import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.TableName;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.format.FileSet;
 import almanac.format.Layer;
 import almanac.format.Table;
+import almanac.format.Terms;
 import io.vertx.core.http.HttpMethod;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,14 +66,19 @@ final class TableRoutes {
     private CompletableFuture<Reply> configure(Exchange exchange) {
         TableName table = exchange.table();
         Caller caller = exchange.caller();
-        return exchange.withFields(List.of("copies", "overwrite_edits"), body -> {
-            Long wanted = body.number("copies");
-            Integer copies = wanted == null ? null : Math.clamp(wanted, 0, Integer.MAX_VALUE);
-            Boolean overwriteEdits = body.flag("overwrite_edits");
-            return exchange.run(
-                    () -> engine.tables().configure(table, caller, copies, overwriteEdits),
-                    placement -> Reply.json(settings(placement)));
-        });
+        return exchange.withFields(
+                List.of("copies", "overwrite_edits", "on_clash", "settle_hours", "allow_shrink"), body -> {
+                    Long wanted = body.number("copies");
+                    Integer copies = wanted == null ? null : Math.clamp(wanted, 0, Integer.MAX_VALUE);
+                    Boolean overwriteEdits = body.flag("overwrite_edits");
+                    EditPolicy policy = new EditPolicy(
+                            body.choice("on_clash", Terms.OnClash.class),
+                            body.decimal("settle_hours"),
+                            body.flag("allow_shrink"));
+                    return exchange.run(
+                            () -> engine.tables().configure(table, caller, copies, overwriteEdits, policy),
+                            placement -> Reply.json(settings(placement)));
+                });
     }
 
     private CompletableFuture<Reply> drop(Exchange exchange) {
@@ -114,8 +122,18 @@ final class TableRoutes {
                 table.schema().columns());
     }
 
-    private static Map<String, Object> settings(Placement placement) {
-        return fields("copies", placement.copies(), "overwrite_edits", placement.overwriteEdits());
+    private Map<String, Object> settings(Placement placement) {
+        EditPolicy policy = placement.policy().or(engine.node().settings().policy());
+        Map<String, Object> settings =
+                fields("copies", placement.copies(), "overwrite_edits", placement.overwriteEdits());
+        settings.put("on_clash", policy.effectiveOnClash().name().toLowerCase(Locale.ROOT));
+        settings.put(
+                "settle_hours",
+                new BigDecimal(BigDecimal.valueOf(policy.effectiveSettleHours())
+                        .stripTrailingZeros()
+                        .toPlainString()));
+        settings.put("allow_shrink", policy.allowsShrink());
+        return settings;
     }
 
     private static Map<String, Object> layer(Layer layer) {

@@ -12,6 +12,7 @@ import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.UploadResult;
 import almanac.engine.upload.UploadStatus;
 import almanac.format.Fate;
+import almanac.format.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,9 +28,15 @@ final class UploadReplies {
         reply.put("base", result.base());
         reply.put("created", result.created());
         reply.put("rows", result.rows());
+        reply.put("previous_rows", result.previousRows());
+        if (result.schema() != null) {
+            reply.put("key", result.schema().key());
+            reply.put("columns", result.schema().columns());
+        }
         reply.put("rebased_edits", result.edits().rebased());
         reply.put("kept_edits", result.edits().kept());
         reply.put("overwritten_edits", result.edits().overwritten());
+        reply.put("clashes", result.edits().clashes());
         Preview preview = result.preview();
         if (preview != null) {
             reply.put("dry_run", true);
@@ -81,6 +88,9 @@ final class UploadReplies {
             if (row.fate().kept()) {
                 edits.add(edit("kept", row));
             }
+            if (row.fate().clashed()) {
+                edits.add(edit("clash", row));
+            }
             if (row.fate().overwritten()) {
                 edits.add(edit("overwritten", row));
             }
@@ -98,7 +108,7 @@ final class UploadReplies {
                 "kind", kind, "key", row.key(), "before", named(row, fate.before()), "after", named(row, fate.after()));
     }
 
-    private static @Nullable Map<String, String> named(UploadLog.ReportedRow row, @Nullable List<String> cells) {
-        return cells == null ? null : row.schema().named(row.key(), cells);
+    private static @Nullable Map<String, String> named(UploadLog.ReportedRow row, @Nullable Row cells) {
+        return cells == null ? null : row.schema().named(row.key(), cells.texts());
     }
 }

@@ -13,8 +13,10 @@ import almanac.engine.TableName;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
+import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
 import almanac.engine.upload.UploadResult;
+import almanac.format.Terms;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.Locale;
@@ -37,6 +39,10 @@ final class UploadRoutes {
         "duplicates",
         "allow_empty",
         "allow_schema_change",
+        "on_clash",
+        "allow_shrink",
+        "expect_rows",
+        "rename",
         "delimiter",
         "charset",
         "columns",
@@ -192,7 +198,17 @@ final class UploadRoutes {
                 given.flag("allow_schema_change", false),
                 given.text("delimiter"),
                 given.text("charset"),
-                CsvRequest.layout(given));
+                CsvRequest.layout(given),
+                rule(given));
+    }
+
+    private static @Nullable RuleOptions rule(Fields given) {
+        RuleOptions rule = new RuleOptions(
+                given.choice("on_clash", Terms.OnClash.class),
+                given.flag("allow_shrink"),
+                given.number("expect_rows"),
+                given.repeated("rename"));
+        return rule.equals(RuleOptions.UNSTATED) ? null : rule;
     }
 
     private static @Nullable Long base(Fields given) {

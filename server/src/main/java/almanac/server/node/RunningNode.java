@@ -8,6 +8,7 @@ import almanac.engine.Sha256;
 import almanac.engine.catalog.Placement;
 import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Limit;
+import almanac.format.Terms;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
@@ -30,6 +31,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -126,7 +128,9 @@ public final class RunningNode implements AutoCloseable {
                 cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
                 Settings.Sizes.DEFAULT,
                 tenantLimits(cluster),
-                (int) cluster.setting("default_copies", Placement.DEFAULT.copies()));
+                (int) cluster.setting("default_copies", Placement.DEFAULT.copies()),
+                Terms.OnClash.valueOf(
+                        cluster.settings().getOrDefault("on_clash", "edit").toUpperCase(Locale.ROOT)));
     }
 
     private static Map<Limit, Long> tenantLimits(ClusterConfig cluster) {

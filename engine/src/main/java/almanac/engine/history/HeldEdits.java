@@ -1,0 +1,108 @@
+package almanac.engine.history;
+
+import almanac.engine.Node;
+import almanac.engine.Page;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.LayerReader;
+import almanac.format.Entry;
+import almanac.format.Key;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.Notes;
+import almanac.format.Row;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the edits that a table holds against its file. */
+final class HeldEdits {
+    private static final int PAGE_BYTES = 8 << 20;
+
+    /** A small entry may lie over a row of a megabyte, so only a few rows are read at a time. */
+    private static final int KEYS_AT_ONCE = 16;
+
+    private final Node node;
+    private final Table table;
+    private final boolean onlyClashes;
+    private long bytes;
+
+    HeldEdits(Node node, Table table, boolean onlyClashes) {
+        this.node = node;
+        this.table = table;
+        this.onlyClashes = onlyClashes;
+    }
+
+    Page<Reads.HeldEdit> page(long fromHash, int limit) {
+        // Clashes are few among the edits, and each has a note, so those are the shorter way to them.
+        List<Layer> layers =
+                Run.layers(onlyClashes ? table.base().notes() : table.snapshot().edits());
+        List<Reads.HeldEdit> items = new ArrayList<>();
+        long nextHash = fromHash;
+        while (true) {
+            int wanted = Math.min(limit - items.size(), KEYS_AT_ONCE + items.size());
+            Page<Key> keys = Scans.page(
+                    node, layers, table.hash(), nextHash, wanted, this::advance, MergeCursor::key, Long::toString);
+            items.addAll(describe(keys.items()));
+            if (keys.next() == null) {
+                return new Page<>(items, null);
+            }
+            nextHash = Long.parseLong(keys.next());
+            if (items.size() >= limit || bytes > PAGE_BYTES) {
+                return new Page<>(items, Page.cursor(table.version(), nextHash));
+            }
+        }
+    }
+
+    private boolean advance(MergeCursor at) {
+        while (at.next()) {
+            if (onlyClashes
+                    ? Notes.decode(at.value()).mayShowClash()
+                    : !at.value().holdsNothing()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Those of the keys that belong in the listing, in order. */
+    private List<Reads.HeldEdit> describe(List<Key> keys) {
+        LayerReader layers = node.layers();
+        Map<Key, Value> entries = layers.find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
+        Map<Key, Value> notes = layers.find(Run.layers(table.base().notes()), keys, Lane.PROMPT);
+        Map<Key, byte[]> fileRows = layers.fileRows(table.base().file(), keys, Lane.PROMPT);
+        Schema schema = table.schema();
+        List<String> names = schema.cellNames();
+        List<Reads.HeldEdit> held = new ArrayList<>();
+        for (Key key : keys) {
+            Value stored = entries.get(key);
+            Row file = Row.decode(fileRows.get(key), names.size());
+            Entry entry = stored == null ? Entry.clear(0, names.size()) : stored.entry(names.size(), file);
+            boolean clash = Notes.decode(notes.get(key)).showClash(entry);
+            if (onlyClashes ? clash : entry.holdsAnything()) {
+                List<String> columns = IntStream.range(0, names.size())
+                        .filter(entry::holds)
+                        .mapToObj(names::get)
+                        .toList();
+                held.add(new Reads.HeldEdit(
+                        key.text(), named(key, entry.over(file)), named(key, file), columns, clash, entry.version()));
+            }
+        }
+        return held;
+    }
+
+    private @Nullable Map<String, String> named(Key key, @Nullable Row row) {
+        bytes += row == null
+                ? 0
+                : row.bytes()
+                        + table.schema().columns().stream()
+                                .mapToLong(String::length)
+                                .sum();
+        return row == null ? null : table.schema().named(key.text(), row.texts());
+    }
+}

@@ -1,0 +1,146 @@
+package almanac.engine.rewrite;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.ObjectWriter;
+import almanac.engine.storage.RunWriter;
+import almanac.engine.task.Tasks;
+import almanac.format.Commit;
+import almanac.format.Key;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.RebaseRule;
+import almanac.format.Run;
+import almanac.format.Slice;
+import almanac.format.Table;
+import almanac.format.Terms;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the {@link RebaseRule} to a table's edits, in rounds. The builder's first round takes all that there are; each
+ * later one only those committed meanwhile, so that the last, which the committer does, is short.
+ */
+public final class Rebaser {
+    private static final int PARTITIONS_AT_ONCE = 4;
+
+    private final Node node;
+    private final Replacement replacement;
+    private final @Nullable Supplier<ObjectWriter> objects;
+    private final Lane lane;
+
+    /** The committer gives no {@code objects}: its output goes into the pack. */
+    public Rebaser(Node node, Replacement replacement, @Nullable Supplier<ObjectWriter> objects) {
+        this.node = node;
+        this.replacement = replacement;
+        this.objects = objects;
+        this.lane = objects == null ? Lane.PROMPT : Lane.BULK;
+    }
+
+    /** Extends the work so far to the table's version. Throws the upload's refusal if the edits give cause for one. */
+    public Rebased advance(Table table, Rebased soFar) {
+        List<Run> runs = new ArrayList<>(table.snapshot().edits());
+        runs.removeIf(run -> run.newest() <= soFar.through());
+        if (runs.isEmpty()) {
+            Run none = Commit.NO_CHANGE;
+            return soFar.and(table.version(), runs, soFar.keepsRuns(), none, none, none, Rebased.Counts.ZERO);
+        }
+        Rebased rebased = new Round(table, soFar, runs).run();
+        long clashes = rebased.counts().clashes();
+        if (clashes > 0 && soFar.terms().onClash() == Terms.OnClash.REFUSE) {
+            throw ErrorCode.CONFLICT
+                    .because("The file clashes with the edits of " + clashes + (clashes == 1 ? " row" : " rows")
+                            + ". Keep the edits with on_clash=edit, or take the file's values with on_clash=file."
+                            + " A dry run with either lists the rows.")
+                    .with("version", table.version())
+                    .with("clashes", clashes);
+        }
+        return rebased;
+    }
+
+    private final class Round {
+        final Table table;
+        final Rebased soFar;
+        final List<Run> runs;
+        final List<Layer> layers;
+        final RebaseRule rule;
+        final boolean keepsRuns;
+        final int sliceBits;
+        final int partitionBits;
+        Rebased.Counts counts = Rebased.Counts.ZERO;
+
+        Round(Table table, Rebased soFar, List<Run> runs) {
+            this.table = table;
+            this.soFar = soFar;
+            this.runs = runs;
+            this.layers = Run.layers(runs);
+            Terms terms = soFar.terms();
+            this.rule = new RebaseRule(table.schema().renamed(replacement.renames()), replacement.schema(), terms);
+            boolean mostStay =
+                    terms.earlier() == Terms.Earlier.STAND || terms.earlier() == Terms.Earlier.STAY_IF_REPEATED;
+            // A few edits are cheaper to write again than to leave in runs of their own.
+            this.keepsRuns = soFar.seen().isEmpty()
+                    ? mostStay
+                            && rule.keepsPositions()
+                            && Run.bytes(runs) > node.sizes().inlineMergeBytes()
+                    : soFar.keepsRuns();
+            this.sliceBits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+            this.partitionBits = Math.min(
+                    sliceBits, Slice.bitsToSplit(Run.bytes(runs), node.sizes().runFileBytes() / PARTITIONS_AT_ONCE));
+        }
+
+        Rebased run() {
+            RunWriter edits = new RunWriter(node, objects, table.hash(), partitionBits);
+            RunWriter notes = new RunWriter(node, objects, table.hash(), partitionBits);
+            RunWriter report = new RunWriter(node, objects, table.hash(), partitionBits);
+            Tasks.forEach(node.scheduler(), 1 << partitionBits, PARTITIONS_AT_ONCE, partition -> {
+                Meetings meetings = new Meetings(table, replacement.schema(), rule, soFar.terms(), keepsRuns);
+                for (Slice slice : new Slice(partitionBits, partition).split(sliceBits)) {
+                    Meetings.Batch batch = read(slice);
+                    node.compute(() -> meetings.hold(batch));
+                }
+                counts = counts.plus(meetings.counts());
+                edits.add(partition, meetings.edits);
+                notes.add(partition, meetings.notes);
+                report.add(partition, meetings.report);
+            });
+            return soFar.and(table.version(), runs, keepsRuns, edits.finish(), notes.finish(), report.finish(), counts);
+        }
+
+        private Meetings.Batch read(Slice slice) {
+            MergeCursor cursor = node.layers().open(layers, table.hash(), slice, lane);
+            List<Key> keys = new ArrayList<>();
+            List<Value> entries = new ArrayList<>();
+            node.compute(() -> {
+                while (cursor.next()) {
+                    if (cursor.version() > soFar.through()) {
+                        keys.add(cursor.key());
+                        entries.add(cursor.value());
+                    }
+                }
+                return true;
+            });
+            Function<List<Layer>, CompletableFuture<Value[]>> find = stack ->
+                    node.scheduler().spawn(() -> node.layers().findAll(stack, table.hash(), slice, keys, lane));
+            var earlier = find.apply(Run.layers(soFar.seen()));
+            var notes = find.apply(Run.layers(table.base().notes()));
+            var restored = find.apply(Run.layers(replacement.carried()));
+            var old = find.apply(table.base().file().layers());
+            var fresh = find.apply(replacement.file().layers());
+            return new Meetings.Batch(
+                    keys,
+                    entries,
+                    node.await(earlier),
+                    node.await(notes),
+                    node.await(restored),
+                    node.await(old),
+                    node.await(fresh));
+        }
+    }
+}

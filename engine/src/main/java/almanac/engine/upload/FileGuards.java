@@ -1,0 +1,35 @@
+package almanac.engine.upload;
+
+import almanac.engine.ErrorCode;
+import almanac.format.FileLayer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back a file whose number of rows suggests that it isn't the one that was meant. */
+final class FileGuards {
+    /** A table with fewer rows may well halve. */
+    private static final long LEAST_GUARDED_ROWS = 100;
+
+    private FileGuards() {}
+
+    static void checkExpected(@Nullable Long expectedRows, FileLayer file) {
+        if (expectedRows != null && file.rows() != expectedRows) {
+            throw ErrorCode.ROW_COUNT_MISMATCH
+                    .because("The file has " + file.rows() + " distinct keys, but expect_rows is " + expectedRows
+                            + ". Check that it is whole, or correct the number.")
+                    .with("rows", file.rows());
+        }
+    }
+
+    static void checkShrink(FileLayer previous, FileLayer file) {
+        boolean halves = 2 * file.rows() < previous.rows();
+        boolean looksCut = file.rows() < previous.rows() && previous.endsWithLineBreak() && !file.endsWithLineBreak();
+        if (previous.rows() >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
+            throw ErrorCode.TOO_FEW_ROWS
+                    .because("The file has " + file.rows() + " rows, where the previous one had " + previous.rows()
+                            + (looksCut ? ", and it stops inside a line, as if it was cut" : "")
+                            + ". Check that it is whole. If it is, send it with allow_shrink=true.")
+                    .with("rows", file.rows())
+                    .with("previous_rows", previous.rows());
+        }
+    }
+}
