@@ -12,8 +12,10 @@ import almanac.cli.operate.StatusCommands;
 import almanac.cli.table.EditCommands;
 import almanac.cli.table.ExportCommand;
 import almanac.cli.table.GetCommand;
+import almanac.cli.table.HeldEditCommands;
 import almanac.cli.table.HistoryCommands;
 import almanac.cli.table.TableCommands;
+import almanac.cli.terminal.Arguments;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
@@ -51,6 +53,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             EditCommands.Put.class,
             EditCommands.Patch.class,
             EditCommands.Delete.class,
+            HeldEditCommands.ListEdits.class,
+            HeldEditCommands.Clear.class,
             TableCommands.ListTables.class,
             TableCommands.class,
             StatusCommands.Status.class,
@@ -105,7 +109,23 @@ public final class Main implements Runnable {
                 .usageMessage()
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(exitCodes());
-        System.exit(commands.execute(arguments));
+        int exit;
+        try {
+            exit = commands.execute(Arguments.exact(arguments));
+        } catch (Failure garbled) {
+            exit = report(garbled, json);
+        }
+        System.exit(afterOutput(exit));
+    }
+
+    /** {@code System.out} hides a full disk or a closed pipe until it is asked. */
+    private static int afterOutput(int exit) {
+        if (!System.out.checkError()) {
+            return exit;
+        }
+        System.err.println("almanac: the output could not be written. Check the disk or the pipe that it goes to."
+                + (exit == Exit.OK.code() ? " The command itself was carried out." : ""));
+        return exit == Exit.OK.code() ? Exit.FAILED.code() : exit;
     }
 
     @Override

@@ -4,13 +4,20 @@ import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.IdempotencyKey;
 import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.TableCommand;
+import almanac.cli.terminal.Text;
 import almanac.cli.upload.BaseOptions;
+import almanac.client.Change;
+import almanac.client.Page;
 import almanac.client.Table;
 import almanac.client.UploadOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** Reading a table's past, and going back to it. */
 public final class HistoryCommands {
@@ -32,7 +39,10 @@ public final class HistoryCommands {
 
     @Command(
             name = "changes",
-            description = "List the row changes after a version, oldest first.",
+            description = {
+                "List the row changes after a version, oldest first.",
+                "A commit is always shown whole, even past --limit."
+            },
             footer = "  almanac changes acme/prices --after 455")
     public static final class Changes extends TableCommand {
         @Option(names = "--after", required = true, paramLabel = "VERSION", description = "The version to start after.")
@@ -43,7 +53,24 @@ public final class HistoryCommands {
 
         @Override
         protected Exit run(Table table) {
-            return listing.print(output, "changes", paging -> table.changes(after, paging));
+            List<JsonNode> changes = new ArrayList<>();
+            Page<Change> page;
+            long through = after;
+            do {
+                // A page holds whole commits. A follower goes on after a version, so the rest of one would be lost to
+                // it.
+                page = table.changes(through, Listing.paging(listing.limit() - changes.size()));
+                page.items().forEach(change -> changes.add(change.json()));
+                through = page.json().required("version").asLong();
+            } while (page.nextCursor().isPresent() && changes.size() < listing.limit());
+            boolean more = page.nextCursor().isPresent();
+            output.result(
+                    Map.of("changes", changes, "version", through, "more", more),
+                    () -> changes.isEmpty() ? "No changes." : Text.records(changes));
+            if (more) {
+                output.remark("There are more changes. Go on with --after " + through);
+            }
+            return Exit.OK;
         }
     }
 

@@ -8,8 +8,13 @@ import almanac.cli.terminal.Listing;
 import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.Almanac;
+import almanac.client.OnClash;
 import almanac.client.Table;
+import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,13 +82,40 @@ public final class TableCommands {
         @Nullable
         Boolean overwriteEdits;
 
+        @Option(
+                names = "--on-clash",
+                paramLabel = "edit|file|refuse",
+                description = "Who wins by default where a file has a new value for an edited place.")
+        @Nullable
+        OnClash onClash;
+
+        @Option(
+                names = "--settle-hours",
+                paramLabel = "HOURS",
+                description = "For how long files must agree with an edit before it ends. At first 12.")
+        @Nullable
+        BigDecimal settleHours;
+
+        @Option(
+                names = "--allow-shrink",
+                arity = "1",
+                paramLabel = "true|false",
+                description = "Whether to accept files that have far fewer rows, or look cut, by default.")
+        @Nullable
+        Boolean allowShrink;
+
         @Override
         protected Exit run(Table table) {
-            JsonNode afterCopies = copies == null ? null : table.setCopies(copies);
-            JsonNode settings = overwriteEdits == null ? afterCopies : table.setOverwriteEdits(overwriteEdits);
-            if (settings == null) {
-                throw new Failure(Exit.USAGE, "nothing to set. Give --copies or --overwrite-edits");
+            Map<String, Object> given = new HashMap<>();
+            Optional.ofNullable(copies).ifPresent(value -> given.put("copies", value));
+            Optional.ofNullable(overwriteEdits).ifPresent(value -> given.put("overwrite_edits", value));
+            Optional.ofNullable(onClash).ifPresent(value -> given.put("on_clash", value.toString()));
+            Optional.ofNullable(settleHours).ifPresent(value -> given.put("settle_hours", value));
+            Optional.ofNullable(allowShrink).ifPresent(value -> given.put("allow_shrink", value));
+            if (given.isEmpty()) {
+                throw new Failure(Exit.USAGE, "nothing to set. See: almanac table set --help");
             }
+            JsonNode settings = table.configure(given);
             output.result(settings, () -> Text.outline(settings));
             return Exit.OK;
         }

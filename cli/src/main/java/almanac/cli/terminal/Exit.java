@@ -41,7 +41,7 @@ public enum Exit {
             case RefusedException refused ->
                 switch (refused.code()) {
                     case "unauthorized", "forbidden" -> DENIED;
-                    case "conflict", "row_changed", "table_exists", "schema_mismatch" -> CONFLICT;
+                    case "conflict", "row_changed", "table_exists", "schema_mismatch", "too_few_rows" -> CONFLICT;
                     default -> refused.code().endsWith("not_found") ? NOT_FOUND : REFUSED;
                 };
         };

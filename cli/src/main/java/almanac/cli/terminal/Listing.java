@@ -20,22 +20,37 @@ public final class Listing {
     int limit = 100;
 
     /** @param name what the items are, in the plural; also their field in the JSON */
-    public Exit print(Output output, String name, Function<Paging, Page<? extends Reply>> list) {
-        if (limit < 1) {
-            throw new Failure(Exit.USAGE, "--limit must be at least 1");
-        }
-        List<JsonNode> found = list.apply(Paging.first((int) Math.min(limit + 1L, LARGEST_PAGE)))
-                .all()
-                .limit(limit + 1L)
-                .map(Reply::json)
-                .toList();
+    public <T extends Reply> Exit print(Output output, String name, Function<Paging, Page<T>> list) {
+        return print(output, name, list, items -> Text.records(json(items)));
+    }
+
+    public <T extends Reply> Exit print(
+            Output output, String name, Function<Paging, Page<T>> list, Function<List<T>, String> forPeople) {
+        List<T> found = list.apply(paging(limit() + 1L)).all().limit(limit + 1L).toList();
         boolean more = found.size() > limit;
-        List<JsonNode> shown = more ? found.subList(0, limit) : found;
+        List<T> shown = more ? found.subList(0, limit) : found;
         output.result(
-                Map.of(name, shown, "more", more), () -> shown.isEmpty() ? "No " + name + "." : Text.records(shown));
+                Map.of(name, json(shown), "more", more),
+                () -> shown.isEmpty() ? "No " + name + "." : forPeople.apply(shown));
         if (more) {
             output.remark("There are more " + name + ". Raise --limit to see them.");
         }
         return Exit.OK;
+    }
+
+    public int limit() {
+        if (limit < 1) {
+            throw new Failure(Exit.USAGE, "--limit must be at least 1");
+        }
+        return limit;
+    }
+
+    /** The first page on the way to this many items. */
+    public static Paging paging(long items) {
+        return Paging.first((int) Math.min(items, LARGEST_PAGE));
+    }
+
+    private static List<JsonNode> json(List<? extends Reply> items) {
+        return items.stream().map(Reply::json).toList();
     }
 }

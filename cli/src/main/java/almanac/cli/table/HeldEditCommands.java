@@ -1,0 +1,143 @@
+package almanac.cli.table;
+
+import static almanac.cli.terminal.Text.count;
+
+import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.IdempotencyKey;
+import almanac.cli.terminal.Listing;
+import almanac.cli.terminal.TableCommand;
+import almanac.cli.terminal.Text;
+import almanac.client.AlmanacClientException;
+import almanac.client.Commit;
+import almanac.client.Edit;
+import almanac.client.HeldEdit;
+import almanac.client.Page;
+import almanac.client.Paging;
+import almanac.client.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The edits that hold their values against uploads: listing them, and ending them. */
+public final class HeldEditCommands {
+    private HeldEditCommands() {}
+
+    @Command(
+            name = "edits",
+            description = "List the edits that stand against uploads, beside the last file's values.",
+            footer = {"  almanac edits acme/prices", "  almanac edits acme/prices --clashes"})
+    public static final class ListEdits extends TableCommand {
+        @Option(names = "--clashes", description = "Only those that were kept against a file's new value.")
+        boolean clashes;
+
+        @Mixin
+        Listing listing = new Listing();
+
+        @Override
+        protected Exit run(Table table) {
+            return listing.print(output, "edits", clashes ? table::clashes : table::heldEdits, ListEdits::describe);
+        }
+
+        /** A line for each held cell, or one for a row that has none. */
+        private static String describe(List<HeldEdit> edits) {
+            List<List<String>> lines = new ArrayList<>();
+            lines.add(List.of("key", "column", "table", "file", "version", "row clashes"));
+            for (HeldEdit edit : edits) {
+                boolean wholeRow = edit.row().isEmpty() || edit.columns().isEmpty();
+                for (String column : wholeRow ? List.of("") : edit.columns()) {
+                    lines.add(List.of(
+                            edit.key(),
+                            column,
+                            cell(edit.row(), column),
+                            cell(edit.fileRow(), column),
+                            Long.toString(edit.version()),
+                            edit.clash() ? "yes" : "no"));
+                }
+            }
+            return Text.table(lines);
+        }
+
+        private static String cell(Optional<Map<String, String>> row, String column) {
+            return row.map(cells -> column.isEmpty() ? "(a row)" : cells.getOrDefault(column, ""))
+                    .orElse("(no row)");
+        }
+    }
+
+    @Command(
+            name = "clear",
+            description = "End the edits of rows, so that they follow the last file again.",
+            footer = {"  almanac clear acme/prices sku-1 sku-2", "  almanac clear acme/prices --all"})
+    public static final class Clear extends TableCommand {
+        private static final int KEYS_PER_COMMIT = 1000;
+
+        @Parameters(index = "1..*", paramLabel = "KEY", description = "The rows' keys.")
+        List<String> keys = List.of();
+
+        @Option(names = "--all", description = "Every row that has edits.")
+        boolean all;
+
+        @Option(names = "--clashes", description = "Every row that has a clash. All of that row's edits end.")
+        boolean clashes;
+
+        @Mixin
+        IdempotencyKey idempotencyKey = new IdempotencyKey();
+
+        @Override
+        protected Exit run(Table table) {
+            if (Stream.of(!keys.isEmpty(), all, clashes).filter(given -> given).count() != 1) {
+                throw new Failure(Exit.USAGE, "give keys, or --all, or --clashes");
+            }
+            if (!keys.isEmpty()) {
+                Commit commit = table.edit(keys.stream().map(Edit::clear).toList(), idempotencyKey.options());
+                return saved("Cleared. The last file's values apply", commit);
+            }
+            if (idempotencyKey.given().isPresent()) {
+                throw new Failure(
+                        Exit.USAGE, "--all and --clashes may take several commits, and so no --idempotency-key");
+            }
+            Paging paging = Paging.first(KEYS_PER_COMMIT);
+            return clearListed(table, all ? table.heldEdits(paging) : table.clashes(paging));
+        }
+
+        private Exit clearListed(Table table, Page<HeldEdit> first) {
+            long cleared = 0;
+            long version = 0;
+            try {
+                for (Page<HeldEdit> page = first;
+                        page != null;
+                        page = page.next().orElse(null)) {
+                    List<Edit> edits = page.items().stream()
+                            .map(held -> Edit.clear(held.key()))
+                            .toList();
+                    if (!edits.isEmpty()) {
+                        version = table.edit(edits).version();
+                        cleared += edits.size();
+                    }
+                }
+            } catch (AlmanacClientException failure) {
+                String message = failure.problem().message() + "\nAt least " + count(cleared, "row")
+                        + " had been cleared. Run the command again for the rest.";
+                throw new Failure(
+                        cleared > 0 ? Exit.OUTCOME_UNKNOWN : Exit.of(failure),
+                        Failure.errorOf(failure)
+                                .put("message", message)
+                                .put("cleared", cleared)
+                                .without("idempotency_key"));
+            }
+            String summary = "Cleared the edits of " + count(cleared, "row") + " at version " + version + ".";
+            if (cleared == 0) {
+                output.result(Map.of("cleared", 0), () -> "Nothing to clear.");
+            } else {
+                output.result(Map.of("cleared", cleared, "version", version), () -> summary);
+            }
+            return Exit.OK;
+        }
+    }
+}
