@@ -1,5 +1,7 @@
 package almanac.engine;
 
+import almanac.engine.upkeep.StoreChange;
+import almanac.engine.port.StoreNodes;
 import almanac.engine.access.Revocations;
 import almanac.engine.access.Tenants;
 import almanac.engine.access.Tokens;
@@ -82,6 +84,10 @@ public final class Engine {
         node.scheduler().start("start", () -> {
             node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
             node.catalog().start();
+StoreNodes stores = node.store().nodes();
+if (stores != null) {
+ new StoreChange(node.scheduler(), node.catalog(), node.members(), stores).start(node.id());
+}
             revocations.start();
             lookups.start();
             compactor.start();

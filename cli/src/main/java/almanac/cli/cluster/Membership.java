@@ -1,5 +1,6 @@
 package almanac.cli.cluster;
 
+import almanac.engine.catalog.StoreLists;
 import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Family;
@@ -58,6 +59,7 @@ public final class Membership implements AutoCloseable {
             Ports.requireFree(node);
         }
         apply(next, rollout);
+        awaitOneListOfStores(next, map);
         return next.node(node.id());
     }
 
@@ -116,6 +118,7 @@ public final class Membership implements AutoCloseable {
         }
         try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
             remaining.set(Draining.FAMILY, id, null);
+awaitOneListOfStores(next, remaining);
         }
         return node;
     }
@@ -127,11 +130,13 @@ public final class Membership implements AutoCloseable {
         if (!onlyChanged) {
             rollout.requireLookupsSurvive(holders());
         }
-        return rollout.run(!onlyChanged);
+        List<NodeConfig> restarted = rollout.run(!onlyChanged);
+awaitOneListOfStores(cluster, map);
+return restarted;
     }
 
     /** A change starts from a whole cluster: two changes of the stores or the pointers at once could lose data. */
-    private Rollout check(ClusterConfig next, NodeConfig changed) {
+    private Rollout check(ClusterConfig next, NodeConfig changed) throws IOException, InterruptedException {
         next.requireEveryRole();
         String unfit = whyNotWhole(changed);
         // A busy node may miss one look.
@@ -145,8 +150,19 @@ public final class Membership implements AutoCloseable {
         Rollout rollout = new Rollout(next, machines, watch, log, force);
         if (changed.has(Role.STORE)) {
             rollout.requireLookupsSurvive(holders());
+            // The last change can't end while a node is lost.
+            if (cluster.with(Role.STORE).stream().allMatch(Ports::isListening)) {
+                awaitOneListOfStores(cluster, map);
+            }
         }
         return rollout;
+    }
+
+    /** Until then, some objects may have too few replicas under the new list. */
+    private void awaitOneListOfStores(ClusterConfig config, OperatorMap source) throws IOException, InterruptedException {
+        List<String> ids = config.with(Role.STORE).stream().map(NodeConfig::id).sorted().toList();
+        new Watch(config, machines.patience(), log).await("every object is on the stores " + ids, () -> source.read().of(StoreLists.FAMILY).values().stream()
+                .allMatch(lists -> lists.otherThan(ids).isEmpty()));
     }
 
     private @Nullable String whyNotWhole(NodeConfig changed) {

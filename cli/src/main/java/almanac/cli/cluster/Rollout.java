@@ -61,16 +61,15 @@ final class Rollout {
         return due;
     }
 
-    /** The cleaner's listing must meet every writer's majority, so builders use the longer list of stores the longest. */
+    /** Any order is safe. In this one the stores begin to copy what they lack soonest. */
     private List<NodeConfig> inOrder(Map<NodeConfig, JsonNode> running, boolean all) {
-        boolean buildersFirst = running.values().stream()
-                .anyMatch(status -> status.at("/config/store_nodes").asInt(0) < count(Role.STORE));
+        
         return running.entrySet().stream()
                 .filter(node ->
                         all || node.getValue().at("/config/needs_restart").asBoolean(false))
                 .sorted(Comparator.comparing((Map.Entry<NodeConfig, JsonNode> node) ->
                                 node.getValue().path("ready").asBoolean(false))
-                        .thenComparing(node -> node.getKey().has(Role.BUILD) != buildersFirst)
+                        
                         .thenComparing(node -> !node.getKey().has(Role.STORE))
                         // The leader then hands over only once.
                         .thenComparing(node ->

@@ -210,14 +210,25 @@ public final class Members {
         with(Role.BUILD).forEach(node -> pauses.put(node, 400L));
         pauses.forEach((node, pause) -> {
             if (watched.add(node)) {
-                Tasks.repeat(scheduler, "ping " + node, COMMITTER_PAUSE_MILLIS, () -> {
-                    ping(node);
-                    BooleanSupplier isUrgent =
-                            () -> isAlert() && with(Role.COMMIT).contains(node);
-                    alerted.awaitUntil(scheduler, isUrgent, pause - COMMITTER_PAUSE_MILLIS);
-                });
+                scheduler.start("watch", () -> watchWhileMember(node, pause));
             }
         });
+    }
+
+    /** A node that was removed may still be ending calls, so it is watched until those are over. */
+    private void watchWhileMember(String node, long pauseMillis) {
+        BooleanSupplier isUrgent = () -> isAlert() && with(Role.COMMIT).contains(node);
+        while (byRole.values().stream().anyMatch(nodes -> nodes.contains(node))
+                || !whenDown.getOrDefault(node, Set.of()).isEmpty()) {
+            scheduler.troubles().attempt("ping", node, () -> ping(node));
+            alerted.awaitUntil(scheduler, isUrgent, pauseMillis - COMMITTER_PAUSE_MILLIS);
+            scheduler.sleep(COMMITTER_PAUSE_MILLIS);
+        }
+        watched.remove(node);
+        whenDown.remove(node);
+        percentages.remove(node);
+        // Placements may name it for a while yet.
+        down.add(node);
     }
 
     private static Map<Role, List<String>> byRole(List<Member> members) {

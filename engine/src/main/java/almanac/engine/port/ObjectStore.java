@@ -1,5 +1,6 @@
 package almanac.engine.port;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,11 @@ public interface ObjectStore {
 
     /** False when the disks are so full that what is left should be kept for edits. Answers from recent knowledge. */
     boolean hasRoomForUploads();
+
+    /** Null for a bucket. */
+    default @Nullable StoreNodes nodes() {
+        return null;
+    }
 
     /** False when this node can't reach enough of the store for every put. Answers from recent knowledge. */
     default boolean seemsWritable() {

@@ -29,6 +29,9 @@ final class Cluster {
     final FakeObjects objects;
     final List<Machine> machines;
 
+    /** Null while the store is one whole, like a bucket. Nodes take it in when they start. */
+    FakeStoreNodes storeNodes;
+
     /** Returns once all nodes are ready. */
     Cluster(Life outside, Settings settings, int rowsPerFile) {
         this.outside = outside;

@@ -41,7 +41,8 @@ final class Machine {
     void start() {
         cluster.world.note(id, "starts");
         Life started = new Life(cluster.world, id);
-        ObjectStore store = cluster.objects.portOf(started);
+        ObjectStore bytes = cluster.objects.portOf(started);
+ObjectStore store = cluster.storeNodes == null ? bytes : cluster.storeNodes.portOver(bytes);
         Peers peers = (to, message, timeoutMillis) -> send(started, cluster.machine(to), message, timeoutMillis);
         Node node =
                 Node.of(id, Cluster.MEMBERS, cluster.settings, started, store, cluster.pointers.portOf(started), peers);

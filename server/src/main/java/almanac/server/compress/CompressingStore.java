@@ -1,5 +1,7 @@
 package almanac.server.compress;
 
+import almanac.engine.port.StoreNodes;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -142,6 +144,11 @@ public final class CompressingStore implements ClosableObjectStore {
     @Override
     public CompletableFuture<Void> delete(List<String> names) {
         return store.delete(names);
+    }
+
+    @Override
+    public @Nullable StoreNodes nodes() {
+        return store.nodes();
     }
 
     @Override

@@ -283,6 +283,16 @@ public final class S3ObjectStore implements ClosableObjectStore {
         String what = cause instanceof S3Exception e
                 ? e.statusCode() + " " + e.awsErrorDetails().errorCode()
                 : cause.getClass().getSimpleName();
-        return ErrorCode.UNAVAILABLE.because("S3 failed (" + what + "); check the s3_ settings and the credentials");
+        return ErrorCode.UNAVAILABLE.because("S3 failed (" + what + "); " + cure(cause));
+    }
+
+    private static String cure(Throwable cause) {
+        if (!(cause instanceof S3Exception e)) {
+            return "check the s3_endpoint and the way to it";
+        }
+        if (e.isThrottlingException()) {
+            return "it limits the rate of requests, so write less often or have its limit raised";
+        }
+        return e.statusCode() >= 500 ? "the fault is its own, so try again" : "check the s3_ settings and the credentials";
     }
 }

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import java.util.TreeSet;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
@@ -40,6 +41,21 @@ final class Broadcasts {
         return done.thenAccept(all -> {});
     }
 
+    CompletableFuture<Long> repairLagMillis() {
+        return placement.nodes().stream()
+                .map(replica -> line.post(replica.node(), Wire.LAG, Buffer.buffer(), Patience.with(Lane.BULK, replica))
+                        .thenApply(answer -> lagOf(replica, Wire.REPAIR_LAG.decode(answer))))
+                .reduce(CompletableFuture.completedFuture(0L), (one, other) -> one.thenCombine(other, Math::max));
+    }
+
+    private long lagOf(Replica replica, Wire.RepairLag lag) {
+        if (!lag.nodes().equals(placement.ids())) {
+            throw ErrorCode.UNAVAILABLE.because("store node " + replica.node().id() + " uses the stores " + lag.nodes()
+                    + "; run `almanac cluster restart --changed`");
+        }
+        return lag.millis();
+    }
+
     private CompletableFuture<List<Listed>> listInto(List<Listed> listed, String prefix, String after, int limit) {
         int page = Math.min(Wire.MAX_PAGE, limit - listed.size());
         return new Round<>(Wire.LISTING::decode, Wire.Listing::ready)
@@ -64,7 +80,7 @@ final class Broadcasts {
         private final Set<Replica> pending = new HashSet<>(placement.nodes());
         private final List<T> answers = new ArrayList<>();
         private final CompletableFuture<List<T>> result = new CompletableFuture<>();
-        private int counted;
+        private final Set<String> counted = new HashSet<>();
 
         Round(Function<Buffer, T> decode, Predicate<T> counts) {
             this.decode = decode;
@@ -84,12 +100,14 @@ final class Broadcasts {
             pending.remove(replica);
             if (answer != null) {
                 answers.add(answer);
-                counted += counts.test(answer) ? 1 : 0;
+                if (counts.test(answer)) { counted.add(replica.node().id()); }
             }
-            if (counted + pending.size() < placement.coversAll()) {
+            Set<String> possible = new TreeSet<>(counted);
+pending.forEach(other -> possible.add(other.node().id()));
+if (!placement.isCoveredBy(possible)) {
                 result.completeExceptionally(ErrorCode.UNAVAILABLE.because(
-                        "fewer than " + placement.coversAll() + " store nodes are ready; start the others"));
-            } else if (counted >= placement.coversAll()) {
+                        "objects may lie only on other store nodes than " + possible + "; start those, and finish any change of the stores"));
+            } else if (placement.isCoveredBy(counted)) {
                 finishUnlessAwaited();
             }
         }

@@ -39,7 +39,7 @@ final class LaneServer implements AutoCloseable {
 
     /** What both lanes serve. A node that isn't ready takes puts and serves what it has, but vouches for no absence. */
     record Node(
-            LocalObjects objects, LocalReads reads, Puller puller, BooleanSupplier recovered, BooleanSupplier ready) {}
+            LocalObjects objects, LocalReads reads, Puller puller, BooleanSupplier recovered, BooleanSupplier ready, Supplier<Wire.RepairLag> lag) {}
 
     interface Puller {
         void pull(Wire.Pull pull) throws IOException;
@@ -132,6 +132,7 @@ final class LaneServer implements AutoCloseable {
                 Wire.Since since = Wire.SINCE.decode(body);
                 yield Wire.PAGE.encode(catalog.arrivals(since.cursor(), since.minAgeMillis()));
             }
+            case Wire.LAG -> Wire.REPAIR_LAG.encode(node.lag.get());
             case Wire.DELETE -> {
                 node.objects.delete(Wire.NAMES.decode(body));
                 yield Buffer.buffer();
@@ -237,7 +238,7 @@ final class LaneServer implements AutoCloseable {
             }
             onLoop(
                     request,
-                    () -> request.response().sendFile(channel).onComplete(sent -> guarded(request, channel::close)));
+                    () -> FileAnswer.send(request, channel));
             return;
         }
         Wire.Answer answer = node.reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));

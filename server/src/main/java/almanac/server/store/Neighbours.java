@@ -27,19 +27,7 @@ public interface Neighbours {
                 .onFailure(_ -> request.response()
                         .setStatusCode(ErrorCode.NOT_FOUND.status())
                         .end())
-                .onSuccess(file -> Future.succeededFuture(file)
-                        .compose(request.response()::sendFile)
-                        .onFailure(_ -> request.connection().close())
-                        .eventually(() -> close(file)));
-    }
-
-    private static Future<Void> close(FileChannel file) {
-        try {
-            file.close();
-            return Future.succeededFuture();
-        } catch (IOException e) {
-            return Future.failedFuture(e);
-        }
+                .onSuccess(file -> FileAnswer.send(request, file));
     }
 
     static Neighbours overHttp(Function<String, NodeConfig> nodes, PeerNetwork network) {

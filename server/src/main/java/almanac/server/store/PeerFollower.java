@@ -24,6 +24,10 @@ final class PeerFollower {
     private Wire.Cursor cursor = Wire.Cursor.START;
     private Wire.@Nullable Arrivals unfinished;
     private long passStartNanos = System.nanoTime();
+    /** The page that is being copied shows all that the peer held at this time, unless it is full. */
+    private long pageAsOfNanos;
+
+    private volatile long levelAsOfNanos;
     private volatile boolean reconciled;
     private volatile List<Seal> lacking = List.of();
 
@@ -56,6 +60,9 @@ final class PeerFollower {
             unfinished = null;
             lacking = List.of();
             cursor = page.reached();
+            if (cursor.arrival() == page.lastArrival() || page.seals().size() < Wire.MAX_PAGE) {
+                levelAsOfNanos = pageAsOfNanos;
+            }
             if (cursor.arrival() == page.lastArrival()) {
                 reconciled = true;
             }
@@ -64,6 +71,7 @@ final class PeerFollower {
 
     private Wire.Arrivals nextPage() {
         Wire.Since since = new Wire.Since(cursor, reconciled ? settleMillis : 0);
+        pageAsOfNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(since.minAgeMillis());
         return Wire.PAGE.decode(
                 line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
                         .join());
@@ -71,6 +79,11 @@ final class PeerFollower {
 
     boolean isReconciled() {
         return reconciled;
+    }
+
+    /** This node has its share of all that the peer held so long ago. */
+    long lagMillis() {
+        return reconciled ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1 : Long.MAX_VALUE;
     }
 
     String peerId() {

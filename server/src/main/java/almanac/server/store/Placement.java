@@ -1,5 +1,7 @@
 package almanac.server.store;
 
+import java.util.Set;
+import almanac.engine.port.StoreNodes;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -9,11 +11,12 @@ import java.util.List;
 
 /** Which store nodes hold an object, by rendezvous hashing, and how many of them make a majority. */
 final class Placement {
-    private static final int MAX_REPLICAS = 3;
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
     private final List<Replica> nodes;
+    private final List<String> ids;
     private final long[] seeds;
+    private volatile StoreNodes.OtherLists others = StoreNodes.OtherLists.NONE;
 
     Placement(ClusterConfig cluster) {
         nodes = cluster.with(Role.STORE).stream().map(Replica::new).toList();
@@ -23,6 +26,7 @@ final class Placement {
                                 each.node().storePort() == null || each.node().bulkPort() == null)) {
             throw new IllegalArgumentException("cluster.json needs store nodes, each with store_port and bulk_port");
         }
+        ids = nodes.stream().map(each -> each.node().id()).sorted().toList();
         seeds = nodes.stream()
                 .mapToLong(each -> HASH.hashCharsToLong(each.node().id()))
                 .toArray();
@@ -62,11 +66,11 @@ final class Placement {
     }
 
     int replicas() {
-        return Math.min(MAX_REPLICAS, nodes.size());
+        return Math.min(StoreNodes.MAX_REPLICAS, nodes.size());
     }
 
     int majority() {
-        return replicas() / 2 + 1;
+        return StoreNodes.majority(nodes.size());
     }
 
     /** So many of an object's holders lack it only if no majority saved it. */
@@ -74,8 +78,20 @@ final class Placement {
         return replicas() - majority() + 1;
     }
 
-    /** Any so many nodes include a member of every majority. */
-    int coversAll() {
-        return nodes.size() - majority() + 1;
+    /** Whether the nodes include a member of every majority, of this list and of any other that is in use. */
+    boolean isCoveredBy(Set<String> answered) {
+        return StoreNodes.covers(answered, ids) && others.areCoveredBy(answered);
+    }
+
+    List<String> ids() {
+        return ids;
+    }
+
+    StoreNodes.OtherLists others() {
+        return others;
+    }
+
+    void heed(StoreNodes.OtherLists lists) {
+        others = lists;
     }
 }

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.engine.port.StoreNodes;
 import almanac.engine.port.ObjectStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * The store nodes of a cluster, as one {@link ObjectStore}. No call blocks. Futures complete on the store's own
  * threads, so what depends on them must not block either. A bad name or range is an {@link IllegalArgumentException}.
  */
-public final class ReplicatedObjectStore implements UnpackingStore {
+public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
     /** Large puts in flight. Each more lengthens the queue that edits meet on the store nodes' links. */
     private static final int PUTS_FOR_EACH_NODE = 2;
 
@@ -56,6 +57,10 @@ public final class ReplicatedObjectStore implements UnpackingStore {
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
         ObjectRules.checkRange(name, 0, content.length);
+        return placement.others().putsMayStart().thenCompose(_ -> putNow(name, content, lane));
+    }
+
+    private CompletableFuture<Void> putNow(String name, byte[] content, Lane lane) {
         Line line = lane == Lane.PROMPT ? promptPuts : nextTransferLine();
         // Checksums of a small object take microseconds, less than a change of thread.
         boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
@@ -107,6 +112,26 @@ public final class ReplicatedObjectStore implements UnpackingStore {
     public CompletableFuture<Void> delete(List<String> names) {
         names.forEach(ObjectRules::checkName);
         return broadcasts.delete(List.copyOf(names));
+    }
+
+    @Override
+    public StoreNodes nodes() {
+        return this;
+    }
+
+    @Override
+    public List<String> ids() {
+        return placement.ids();
+    }
+
+    @Override
+    public void heed(OtherLists others) {
+        placement.heed(others);
+    }
+
+    @Override
+    public CompletableFuture<Long> repairLagMillis() {
+        return broadcasts.repairLagMillis();
     }
 
     /** True while every object still has a majority of holders with room. */

@@ -1,5 +1,8 @@
 package almanac.server.store;
 
+import almanac.engine.port.ObjectStore;
+import java.util.HashSet;
+import java.util.Set;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
 import java.util.BitSet;
@@ -16,8 +19,11 @@ final class Search {
     private final String name;
     private final List<Replica> ranked;
     private final BitSet asked = new BitSet();
-    private int lacking;
-    private boolean corrupt;
+    private int holdersLacking;
+    private int corrupt;
+
+    /** Empty and shared for most searches, which end at their first answer. */
+    private Set<String> lacking = Set.of();
 
     Search(Placement placement, String name) {
         this.placement = placement;
@@ -44,22 +50,27 @@ final class Search {
     }
 
     void record(Replica replica, Wire.Found found) {
-        corrupt |= found == Wire.Found.CORRUPT;
-        if (found == Wire.Found.NO && ranked.indexOf(replica) < placement.replicas()) {
-            lacking++;
+        corrupt += found == Wire.Found.CORRUPT ? 1 : 0;
+        if (found == Wire.Found.NO) {
+            lacking = new HashSet<>(lacking);
+            lacking.add(replica.node().id());
+            holdersLacking += ranked.indexOf(replica) < placement.replicas() ? 1 : 0;
         }
     }
 
     boolean isProvenMissing() {
-        return !corrupt && lacking >= placement.provesMissing();
+        return corrupt == 0 && holdersLacking >= placement.provesMissing() && placement.others().areCoveredBy(lacking);
     }
 
     RuntimeException verdict() {
         if (isProvenMissing()) {
             return new MissingObjectException(name);
         }
+        if (corrupt > 0 && corrupt + lacking.size() == ranked.size()) {
+            return ErrorCode.UNAVAILABLE.because("no store node has a sound copy of " + name).with(ObjectStore.ALL_CORRUPT, true);
+        }
         return ErrorCode.UNAVAILABLE.because(
-                corrupt
+                corrupt > 0
                         ? "no store node that answers has a sound copy of " + name + "; start the others"
                         : "too few store nodes are ready to find " + name + "; try again");
     }

@@ -69,7 +69,7 @@ public final class StoreService implements AutoCloseable {
                 reads,
                 pull -> copies.pull(placement.node(pull.source()), pull.name()),
                 () -> recovered,
-                this::isReady);
+                this::isReady, () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
         prompt = new LaneServer(Lane.PROMPT, served, network);
         bulk = new LaneServer(Lane.BULK, served, network);
         followers = peers.stream()
@@ -157,6 +157,10 @@ public final class StoreService implements AutoCloseable {
 
     Catalog catalog() {
         return objects.catalog();
+    }
+
+    private long repairLagMillis() {
+        return followers.stream().mapToLong(PeerFollower::lagMillis).max().orElse(0);
     }
 
     private void recoverAndStartChores() {
