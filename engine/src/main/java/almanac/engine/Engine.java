@@ -1,7 +1,5 @@
 package almanac.engine;
 
-import almanac.engine.upkeep.StoreChange;
-import almanac.engine.port.StoreNodes;
 import almanac.engine.access.Revocations;
 import almanac.engine.access.Tenants;
 import almanac.engine.access.Tokens;
@@ -12,6 +10,7 @@ import almanac.engine.history.History;
 import almanac.engine.history.Reads;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.RowSorter;
+import almanac.engine.port.StoreNodes;
 import almanac.engine.quota.Quotas;
 import almanac.engine.quota.Rates;
 import almanac.engine.quota.TenantLimits;
@@ -20,6 +19,7 @@ import almanac.engine.serve.Lookups;
 import almanac.engine.upkeep.Balancer;
 import almanac.engine.upkeep.Cleaner;
 import almanac.engine.upkeep.Compactor;
+import almanac.engine.upkeep.StoreChange;
 import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.Uploads;
@@ -84,10 +84,10 @@ public final class Engine {
         node.scheduler().start("start", () -> {
             node.members().start(fitness, id -> Draining.includes(node.catalog(), id));
             node.catalog().start();
-StoreNodes stores = node.store().nodes();
-if (stores != null) {
- new StoreChange(node.scheduler(), node.catalog(), node.members(), stores).start(node.id());
-}
+            StoreNodes stores = node.store().nodes();
+            if (stores != null) {
+                new StoreChange(node.scheduler(), node.catalog(), node.members(), stores).start(node.id());
+            }
             revocations.start();
             lookups.start();
             compactor.start();

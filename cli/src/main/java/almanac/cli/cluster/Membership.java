@@ -1,10 +1,10 @@
 package almanac.cli.cluster;
 
-import almanac.engine.catalog.StoreLists;
 import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.StoreLists;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
@@ -118,7 +118,7 @@ public final class Membership implements AutoCloseable {
         }
         try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
             remaining.set(Draining.FAMILY, id, null);
-awaitOneListOfStores(next, remaining);
+            awaitOneListOfStores(next, remaining);
         }
         return node;
     }
@@ -131,8 +131,8 @@ awaitOneListOfStores(next, remaining);
             rollout.requireLookupsSurvive(holders());
         }
         List<NodeConfig> restarted = rollout.run(!onlyChanged);
-awaitOneListOfStores(cluster, map);
-return restarted;
+        awaitOneListOfStores(cluster, map);
+        return restarted;
     }
 
     /** A change starts from a whole cluster: two changes of the stores or the pointers at once could lose data. */
@@ -159,10 +159,15 @@ return restarted;
     }
 
     /** Until then, some objects may have too few replicas under the new list. */
-    private void awaitOneListOfStores(ClusterConfig config, OperatorMap source) throws IOException, InterruptedException {
-        List<String> ids = config.with(Role.STORE).stream().map(NodeConfig::id).sorted().toList();
-        new Watch(config, machines.patience(), log).await("every object is on the stores " + ids, () -> source.read().of(StoreLists.FAMILY).values().stream()
-                .allMatch(lists -> lists.otherThan(ids).isEmpty()));
+    private void awaitOneListOfStores(ClusterConfig config, OperatorMap source)
+            throws IOException, InterruptedException {
+        List<String> ids =
+                config.with(Role.STORE).stream().map(NodeConfig::id).sorted().toList();
+        new Watch(config, machines.patience(), log)
+                .await(
+                        "every object is on the stores " + ids,
+                        () -> source.read().of(StoreLists.FAMILY).values().stream()
+                                .allMatch(lists -> lists.otherThan(ids).isEmpty()));
     }
 
     private @Nullable String whyNotWhole(NodeConfig changed) {

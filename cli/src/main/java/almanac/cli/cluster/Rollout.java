@@ -63,13 +63,12 @@ final class Rollout {
 
     /** Any order is safe. In this one the stores begin to copy what they lack soonest. */
     private List<NodeConfig> inOrder(Map<NodeConfig, JsonNode> running, boolean all) {
-        
+
         return running.entrySet().stream()
                 .filter(node ->
                         all || node.getValue().at("/config/needs_restart").asBoolean(false))
                 .sorted(Comparator.comparing((Map.Entry<NodeConfig, JsonNode> node) ->
                                 node.getValue().path("ready").asBoolean(false))
-                        
                         .thenComparing(node -> !node.getKey().has(Role.STORE))
                         // The leader then hands over only once.
                         .thenComparing(node ->

@@ -8,6 +8,7 @@ import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ public final class Revocations {
     private static final int PEERS_PER_ROUND = 8;
 
     /** Tells of revoked tokens, and asks for those that a mirror at {@code revision} lacks. */
+    @JsonTypeName("compare-revoked")
     public record CompareRevoked(long revision, List<String> tokens) implements Call<Revoked> {
         @Override
         public Class<Revoked> replyType() {

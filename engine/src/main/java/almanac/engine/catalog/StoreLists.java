@@ -36,7 +36,8 @@ public record StoreLists(List<Use> uses) {
                     use.writers().stream().filter(id -> !id.equals(writer)).toList()));
         }
         next.add(new Use(
-                nodes, Stream.concat(writersOf(nodes).stream(), Stream.of(writer)).toList()));
+                nodes,
+                Stream.concat(writersOf(nodes).stream(), Stream.of(writer)).toList()));
         return new StoreLists(next);
     }
 }

@@ -8,7 +8,6 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
-import almanac.engine.task.Tasks;
 import almanac.format.KeyHash;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package almanac.engine.port;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable named objects, narrow enough for S3 to stand behind it. Names match {@code [a-z0-9][a-z0-9/-]*} and have at

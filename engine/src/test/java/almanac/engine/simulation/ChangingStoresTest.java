@@ -145,7 +145,11 @@ class ChangingStoresTest {
         void awaitOneList() {
             scene.cluster.within(10_000, "the old list is struck", () -> {
                 nodes.repair();
-                return scene.cluster.pointers.get(StoreLists.FAMILY, "").otherThan(nodes.configured).isEmpty();
+                return scene.cluster
+                        .pointers
+                        .get(StoreLists.FAMILY, "")
+                        .otherThan(nodes.configured)
+                        .isEmpty();
             });
         }
 

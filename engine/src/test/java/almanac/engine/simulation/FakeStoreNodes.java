@@ -148,7 +148,8 @@ final class FakeStoreNodes {
 
         @Override
         public CompletableFuture<Void> delete(List<String> names) {
-            return bytes.delete(names).thenRun(() -> stores.values().forEach(store -> names.forEach(store.objects::remove)));
+            return bytes.delete(names)
+                    .thenRun(() -> stores.values().forEach(store -> names.forEach(store.objects::remove)));
         }
 
         @Override
@@ -192,7 +193,8 @@ final class FakeStoreNodes {
         }
 
         private boolean isAtHand(String name) {
-            return list.stream().anyMatch(id -> isUp(id) && stores.get(id).objects.contains(name));
+            return list.stream()
+                    .anyMatch(id -> isUp(id) && stores.get(id).objects.contains(name));
         }
 
         private boolean isCovered() {

@@ -42,7 +42,7 @@ final class Machine {
         cluster.world.note(id, "starts");
         Life started = new Life(cluster.world, id);
         ObjectStore bytes = cluster.objects.portOf(started);
-ObjectStore store = cluster.storeNodes == null ? bytes : cluster.storeNodes.portOver(bytes);
+        ObjectStore store = cluster.storeNodes == null ? bytes : cluster.storeNodes.portOver(bytes);
         Peers peers = (to, message, timeoutMillis) -> send(started, cluster.machine(to), message, timeoutMillis);
         Node node =
                 Node.of(id, Cluster.MEMBERS, cluster.settings, started, store, cluster.pointers.portOf(started), peers);

@@ -293,6 +293,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
         if (e.isThrottlingException()) {
             return "it limits the rate of requests, so write less often or have its limit raised";
         }
-        return e.statusCode() >= 500 ? "the fault is its own, so try again" : "check the s3_ settings and the credentials";
+        return e.statusCode() >= 500
+                ? "the fault is its own, so try again"
+                : "check the s3_ settings and the credentials";
     }
 }

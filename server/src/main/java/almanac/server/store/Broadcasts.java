@@ -1,6 +1,5 @@
 package almanac.server.store;
 
-import java.util.TreeSet;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -100,13 +100,16 @@ final class Broadcasts {
             pending.remove(replica);
             if (answer != null) {
                 answers.add(answer);
-                if (counts.test(answer)) { counted.add(replica.node().id()); }
+                if (counts.test(answer)) {
+                    counted.add(replica.node().id());
+                }
             }
             Set<String> possible = new TreeSet<>(counted);
-pending.forEach(other -> possible.add(other.node().id()));
-if (!placement.isCoveredBy(possible)) {
-                result.completeExceptionally(ErrorCode.UNAVAILABLE.because(
-                        "objects may lie only on other store nodes than " + possible + "; start those, and finish any change of the stores"));
+            pending.forEach(other -> possible.add(other.node().id()));
+            if (!placement.isCoveredBy(possible)) {
+                result.completeExceptionally(
+                        ErrorCode.UNAVAILABLE.because("objects may lie only on other store nodes than " + possible
+                                + "; start those, and finish any change of the stores"));
             } else if (placement.isCoveredBy(counted)) {
                 finishUnlessAwaited();
             }

@@ -39,7 +39,12 @@ final class LaneServer implements AutoCloseable {
 
     /** What both lanes serve. A node that isn't ready takes puts and serves what it has, but vouches for no absence. */
     record Node(
-            LocalObjects objects, LocalReads reads, Puller puller, BooleanSupplier recovered, BooleanSupplier ready, Supplier<Wire.RepairLag> lag) {}
+            LocalObjects objects,
+            LocalReads reads,
+            Puller puller,
+            BooleanSupplier recovered,
+            BooleanSupplier ready,
+            Supplier<Wire.RepairLag> lag) {}
 
     interface Puller {
         void pull(Wire.Pull pull) throws IOException;
@@ -236,9 +241,7 @@ final class LaneServer implements AutoCloseable {
                 }
                 throw ErrorCode.UNAVAILABLE.because("the object's file is gone");
             }
-            onLoop(
-                    request,
-                    () -> FileAnswer.send(request, channel));
+            onLoop(request, () -> FileAnswer.send(request, channel));
             return;
         }
         Wire.Answer answer = node.reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));

@@ -1,13 +1,13 @@
 package almanac.server.store;
 
-import java.util.Set;
-import almanac.engine.port.StoreNodes;
 import almanac.engine.Role;
+import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** Which store nodes hold an object, by rendezvous hashing, and how many of them make a majority. */
 final class Placement {

@@ -1,7 +1,7 @@
 package almanac.server.store;
 
-import almanac.engine.port.StoreNodes;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;

@@ -1,12 +1,12 @@
 package almanac.server.store;
 
-import almanac.engine.port.ObjectStore;
-import java.util.HashSet;
-import java.util.Set;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,9 @@ final class Search {
     }
 
     boolean isProvenMissing() {
-        return corrupt == 0 && holdersLacking >= placement.provesMissing() && placement.others().areCoveredBy(lacking);
+        return corrupt == 0
+                && holdersLacking >= placement.provesMissing()
+                && placement.others().areCoveredBy(lacking);
     }
 
     RuntimeException verdict() {
@@ -67,7 +69,9 @@ final class Search {
             return new MissingObjectException(name);
         }
         if (corrupt > 0 && corrupt + lacking.size() == ranked.size()) {
-            return ErrorCode.UNAVAILABLE.because("no store node has a sound copy of " + name).with(ObjectStore.ALL_CORRUPT, true);
+            return ErrorCode.UNAVAILABLE
+                    .because("no store node has a sound copy of " + name)
+                    .with(ObjectStore.ALL_CORRUPT, true);
         }
         return ErrorCode.UNAVAILABLE.because(
                 corrupt > 0

@@ -69,7 +69,8 @@ public final class StoreService implements AutoCloseable {
                 reads,
                 pull -> copies.pull(placement.node(pull.source()), pull.name()),
                 () -> recovered,
-                this::isReady, () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
+                this::isReady,
+                () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
         prompt = new LaneServer(Lane.PROMPT, served, network);
         bulk = new LaneServer(Lane.BULK, served, network);
         followers = peers.stream()
