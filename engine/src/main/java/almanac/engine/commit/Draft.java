@@ -1,8 +1,10 @@
 package almanac.engine.commit;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.access.Token;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
@@ -23,8 +25,10 @@ import almanac.format.Slice;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -41,6 +45,7 @@ final class Draft {
     private final long revision;
     private final Map<Key, Remembered> known = new HashMap<>();
     private final Map<Key, Remembered> added = new TreeMap<>();
+    private final Set<String> authorized = new HashSet<>();
     private final Transaction transaction = new Transaction();
     private Table table;
     private boolean changed;
@@ -113,10 +118,16 @@ final class Draft {
         }
         Outcome outcome;
         try {
+            authorize(request);
             outcome = decide.get();
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
+            }
+            if (e.code() == ErrorCode.UNAUTHORIZED) {
+                // It leaves the key free for another token. The swap still proves that no earlier try has landed.
+                changed = true;
+                return new Outcome.Refused(e.problem());
             }
             outcome = new Outcome.Refused(e.problem());
         }
@@ -128,6 +139,20 @@ final class Draft {
     Outcome onceAlone(Request request, Supplier<Outcome> decide) {
         readOutcomes(List.of(keyOf(request)));
         return once(request, decide);
+    }
+
+    /** Throws if the writer's token is revoked. Otherwise the swap fails if it is by then, whatever the mirror says. */
+    void authorize(Request request) {
+        if (!Token.isIssued(request.token()) || authorized.contains(request.token())) {
+            return;
+        }
+        Versioned<Token> token = node.catalog().read(Token.FAMILY, request.token());
+        if (token.value() != null && token.get().revoked()) {
+            throw ErrorCode.UNAUTHORIZED.because("The token " + request.token()
+                    + ", which began this write, has been revoked. Send it again with a valid one.");
+        }
+        transaction.require(token.unchanged());
+        authorized.add(request.token());
     }
 
     /** Makes the swap depend on records. False if one has changed already. */

@@ -158,6 +158,7 @@ final class UploadOperations {
     }
 
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
+        draft.authorize(upload.request());
         upload.check(table, replacement);
         return new Rebaser(node, replacement, null).advance(table, soFar);
     }

@@ -39,6 +39,7 @@ public final class Lookups {
     private final Node node;
     private final @Nullable Copies copies;
     private final Rates rates;
+    private final Losses losses;
     private final Shares waiting = new Shares(MAX_WAITING);
 
     /** {@code copies} is null on a node that doesn't serve. */
@@ -46,10 +47,15 @@ public final class Lookups {
         this.node = node;
         this.copies = copies;
         this.rates = rates;
+        this.losses = new Losses(node.catalog());
     }
 
     public void start() {
         node.calls().answer(Lookup.class, lookup -> bounded(lookup, () -> fromOwnCopy(lookup, lookup.waitMillis())));
+    }
+
+    public Losses losses() {
+        return losses;
     }
 
     /** The fast path: any thread, no lock. Null means that {@link #lookup} must do it. */
@@ -68,6 +74,7 @@ public final class Lookups {
         if (view == null || view.version() < minVersion || (!charged && view.version() < copy.relayedVersion)) {
             return null;
         }
+        losses.refuse(table, minVersion);
         if (!charged) {
             int left = copy.prepaidKeys - keys.count();
             copy.prepaidKeys = left >= 0 ? left : rates.prepayKeys(table.tenant(), -left);
@@ -109,6 +116,10 @@ public final class Lookups {
     public Answer lookup(Lookup lookup) {
         rates.chargeKeys(lookup.table().tenant(), lookup.keys().count());
         return bounded(lookup, () -> {
+            if (!node.catalog().hasSynced()) {
+                node.catalog().sync();
+            }
+            losses.refuse(lookup.table(), lookup.minVersion());
             long floor = copies == null ? 0 : copies.floor(lookup.table());
             if (floor > lookup.minVersion()) {
                 try {
@@ -160,7 +171,7 @@ public final class Lookups {
 
     /** "No such table" is said only after a barrier. */
     private void requireTable(TableName table) {
-        if (!node.catalog().hasSynced() || !node.hasTable(table)) {
+        if (!node.hasTable(table)) {
             node.catalog().sync();
             if (!node.hasTable(table)) {
                 throw table.notFound();

@@ -122,6 +122,8 @@ final class Session {
                 return false;
             }
             TableName table = readableTable(command);
+            // Those gathered are probed under their highest version, which would hide a lost one.
+            engine.lookups().losses().refuse(table, minVersion);
             return gathered.add(asker, table, minVersion, command, FIRST_KEY);
         } catch (AlmanacException _) {
             return false;

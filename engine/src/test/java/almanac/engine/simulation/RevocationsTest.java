@@ -1,0 +1,107 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.access.Grant;
+import almanac.engine.access.Tokens;
+import almanac.engine.commit.Edit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class RevocationsTest {
+    private static final List<Edit> PATCH = List.of(Edit.of(Edit.Op.PATCH, "k0", Map.of("a", "2")));
+
+    @Test
+    void writeThatGotPastItsNodesCheckIsRefusedAtTheCommit() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Tokens.Issued token = issue(scene);
+            revoke(scene, token);
+
+            Caller caller = new Caller(token.id(), "key");
+            assertRefused(
+                    ErrorCode.UNAUTHORIZED,
+                    () -> scene.call(engine -> engine.tables().edit(TABLE, caller, PATCH)));
+            assertRefused(
+                    ErrorCode.UNAUTHORIZED,
+                    () -> scene.call(engine -> engine.tables().drop(TABLE, caller)));
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void swapThatIsOvertakenByARevocationFails() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Tokens.Issued token = issue(scene);
+            Network.Hold swap = scene.network.holdRequests(starting("swap table/"));
+            CompletableFuture<?> edit =
+                    scene.front.serve(engine -> engine.tables().edit(TABLE, new Caller(token.id(), "key"), PATCH));
+            scene.cluster.within(1000, "the swap is sent", () -> swap.count() > 0);
+            revoke(scene, token);
+            swap.release();
+
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.outside.await(edit));
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void nodeThatLostThePointerServiceRefusesATokenAsSoonAsItIsRevoked() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            Machine cutOff = scene.cluster.machine("serve-1");
+            Grant grant = cutOff.engine.tokens().recognize(token.token());
+            scene.network.cut(cutOff.id, Network.POINTER);
+            scene.network.cut(Network.POINTER, cutOff.id);
+            revoke(scene, token);
+
+            assertThat(cutOff.engine.tokens().recognize(token.token())).isNull();
+            assertThat(cutOff.engine.tokens().stillHolds(grant)).isFalse();
+        });
+    }
+
+    @Test
+    void revocationReachesNodesThatMissedItThroughAnyChainOfPeers() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            Machine near = scene.cluster.machine("serve-1");
+            Machine far = scene.cluster.machine("serve-2");
+            scene.isolate(near);
+            scene.isolate(far);
+            revoke(scene, token);
+            scene.outside.sleep(10_000);
+            assertThat(far.engine.tokens().recognize(token.token())).isNotNull();
+
+            for (String other : List.of("serve-3", far.id)) {
+                scene.network.mend(near.id, other);
+                scene.network.mend(other, near.id);
+            }
+            scene.cluster.within(
+                    1000, "the far node hears", () -> far.engine.tokens().recognize(token.token()) == null);
+        });
+    }
+
+    /** Returns once every mirror has it. */
+    private static Tokens.Issued issue(Scene scene) {
+        Tokens.Issued token =
+                scene.call(engine -> engine.tokens().issue(TABLE.tenant(), Grant.Access.WRITE, null, "key", "salt"));
+        scene.outside.sleep(500);
+        return token;
+    }
+
+    private static void revoke(Scene scene, Tokens.Issued token) {
+        scene.call(engine -> {
+            engine.tokens().revoke(TABLE.tenant(), token.id());
+            return true;
+        });
+    }
+}
