@@ -36,6 +36,11 @@ public record Identity(String cluster, String line, List<Era> eras) {
         return new Identity(cluster, line, Stream.concat(kept, Stream.of(next)).toList());
     }
 
+    /** Whether that era is too long ago for this record to tell if it was one of its own. */
+    public boolean hasForgotten(Era era) {
+        return eras.size() == ERAS_KEPT && era.number() < eras.getFirst().number();
+    }
+
     public boolean isOfLine(Identity other) {
         return cluster.equals(other.cluster) && line.equals(other.line);
     }

@@ -3,13 +3,21 @@ package almanac.engine.storage;
 import almanac.engine.Ids;
 import almanac.format.Address;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The names of objects: {@code kind/owner/sequence}, in hexadecimal. No tenant's text is ever part of one. */
 public final class ObjectNames {
     public static final String PACKS = "pack/";
     public static final String SEGMENTS = "segment/";
 
+    private static final Pattern OURS = Pattern.compile("[a-z]+(/[0-9a-f]{16}){1,2}");
+
     private ObjectNames() {}
+
+    /** Whether a name has the form that the engine gives. A bucket may hold others' objects too. */
+    public static boolean isOurs(String name) {
+        return OURS.matcher(name).matches();
+    }
 
     public static String packsOf(long claim) {
         return PACKS + Ids.text(claim) + "/";

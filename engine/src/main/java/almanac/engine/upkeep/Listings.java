@@ -24,8 +24,10 @@ final class Listings {
                 return objects;
             }
             for (ObjectStore.Listed object : page) {
-                objects.computeIfAbsent(ObjectNames.owner(object.name()), _ -> new ArrayList<>())
-                        .add(object);
+                if (ObjectNames.isOurs(object.name())) {
+                    objects.computeIfAbsent(ObjectNames.owner(object.name()), _ -> new ArrayList<>())
+                            .add(object);
+                }
             }
             after = page.getLast().name();
         }

@@ -62,6 +62,11 @@ public final class CompressingStore implements ClosableObjectStore {
         return cluster.settings().containsKey(SETTING) ? cluster.isOn(SETTING) : remoteStore || cluster.spansHosts();
     }
 
+    /** The store underneath. */
+    public ClosableObjectStore plain() {
+        return store;
+    }
+
     public boolean compresses() {
         return compresses;
     }

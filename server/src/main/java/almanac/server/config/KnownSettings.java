@@ -40,7 +40,7 @@ final class KnownSettings {
 
     /** The code that reads these checks their form. */
     private static final Set<String> TEXTS =
-            Set.of("s3_endpoint", "s3_region", "s3_bucket", "tls_certificate", "tls_key", "tls_ca");
+            Set.of("s3_endpoint", "s3_region", "s3_bucket", "s3_prefix", "tls_certificate", "tls_key", "tls_ca");
 
     private static final Set<String> SWITCHES =
             Set.of(ClusterConfig.TLS, "allow_plaintext_network", "compress_data_files");

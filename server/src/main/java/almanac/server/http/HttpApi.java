@@ -153,6 +153,9 @@ public final class HttpApi {
                 return entry.route().handler().apply(exchange);
             }
         }
+        if (entry == null || !NodeRoutes.DIAGNOSES.contains(entry.route().path())) {
+            NodeRoutes.requireWilling(operations);
+        }
         String header = exchange.request.getHeader(HttpHeaders.AUTHORIZATION);
         if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw ErrorCode.UNAUTHORIZED.because("The request has no token. Send 'Authorization: Bearer TOKEN'.");

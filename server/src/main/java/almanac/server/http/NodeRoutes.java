@@ -9,10 +9,14 @@ import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Health, status and metrics. */
 final class NodeRoutes {
+    /** What even a node that refuses to work answers. */
+    static final Set<String> DIAGNOSES = Set.of("/v1/status", "/metrics");
+
     private final Engine engine;
     private final Operations operations;
 
@@ -29,6 +33,7 @@ final class NodeRoutes {
     }
 
     private CompletableFuture<Reply> health() {
+        requireWilling(operations);
         if (!operations.isReady()) {
             throw notCaughtUp();
         }
@@ -47,6 +52,13 @@ final class NodeRoutes {
                         "text/plain; version=0.0.4; charset=utf-8",
                         operations.metrics().getBytes(UTF_8)),
                 exchange.capacity.workers());
+    }
+
+    static void requireWilling(Operations operations) {
+        String refusal = operations.refusal();
+        if (refusal != null) {
+            throw ErrorCode.UNAVAILABLE.because(refusal + ".").with("needs_operator", true);
+        }
     }
 
     static AlmanacException notCaughtUp() {

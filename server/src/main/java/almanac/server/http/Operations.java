@@ -3,10 +3,15 @@ package almanac.server.http;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the API needs from the node around it. Every method is called on an event loop, and must not block. */
 public interface Operations {
     boolean isReady();
+
+    /** Why this node won't work until the operator steps in. */
+    @Nullable
+    String refusal();
 
     /** The body of {@code GET /v1/status}. */
     CompletableFuture<Map<String, Object>> status();

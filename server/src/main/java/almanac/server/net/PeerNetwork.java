@@ -24,13 +24,19 @@ import io.vertx.core.net.SocketAddress;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The one place that sets up connections between nodes, so that all of them authenticate and encrypt in the same way. */
 public final class PeerNetwork {
-    private static final String SECRET_HEADER = "almanac-node-secret";
+    private static final String SECRET_HEADER = "almanac-secret";
+    /** Release 0.1.0 checks no versions, so it must not find its secret in this one's calls. */
+    private static final String FIRST_SECRET_HEADER = "almanac-node-secret";
+
+    private static final String ERA_HEADER = "almanac-era";
 
     private static final int BULK_WINDOW_KIB = 192;
 
@@ -38,6 +44,8 @@ public final class PeerNetwork {
     private final String secret;
     private final byte[] secretBytes;
     private final @Nullable Tls tls;
+    private final OtherReleases otherReleases = new OtherReleases();
+    private volatile Supplier<@Nullable Long> era = () -> null;
     private final Addresses addresses;
     private final Set<String> otherHosts;
 
@@ -142,12 +150,15 @@ public final class PeerNetwork {
 
     /** A request that the other node will trust. Send it through {@link #open}. */
     public RequestOptions request(HttpMethod method, String host, int port, String uri) {
-        return new RequestOptions()
+        RequestOptions options = new RequestOptions()
                 .setMethod(method)
                 .setHost(host)
                 .setPort(port)
                 .setURI(uri)
-                .putHeader(SECRET_HEADER, secret);
+                .putHeader(SECRET_HEADER, secret)
+                .putHeader(Versions.HEADER, Versions.OWN);
+        Long own = era.get();
+        return own == null ? options : options.putHeader(ERA_HEADER, own.toString());
     }
 
     /** Opens a request at its host's last known address, which Vert.x would keep for 5 minutes whatever failed. */
@@ -163,13 +174,47 @@ public final class PeerNetwork {
                         _ -> addresses.doubt(host));
     }
 
-    /** One that was meant for the node that had this address before doesn't count, or this node would be two replicas. */
+    /** From now on, each request names the era of the cluster's history that this node is in, if it knows one. */
+    public void speakFor(Supplier<@Nullable Long> eraId) {
+        era = eraId;
+    }
+
+    public @Nullable Long era() {
+        return era.get();
+    }
+
+    /** Null for an operator's command, and for a node that has not yet followed any map. */
+    public static @Nullable Long eraOf(HttpServerRequest request) {
+        String given = request.getHeader(ERA_HEADER);
+        return given == null ? null : Long.valueOf(given);
+    }
+
+    /**
+     * Whether the caller has the secret, and the same {@link Versions}. A request that was meant for the node that had
+     * this address before doesn't count, or this node would be two replicas.
+     */
     public boolean isFromNode(HttpServerRequest request) {
         HostAndPort meant = otherHosts.isEmpty() ? null : request.authority();
         if (meant != null && otherHosts.contains(meant.host())) {
             return false;
         }
-        String given = request.getHeader(SECRET_HEADER);
+        if (!isSecret(request.getHeader(SECRET_HEADER)) && !isSecret(request.getHeader(FIRST_SECRET_HEADER))) {
+            return false;
+        }
+        String versions = request.getHeader(Versions.HEADER);
+        if (!Versions.OWN.equals(versions)) {
+            otherReleases.note(request.remoteAddress().hostAddress(), versions);
+            return false;
+        }
+        return true;
+    }
+
+    /** The hosts from which nodes of another release have lately called. */
+    public List<String> otherReleases() {
+        return otherReleases.hosts();
+    }
+
+    private boolean isSecret(@Nullable String given) {
         return given != null && MessageDigest.isEqual(secretBytes, given.getBytes(UTF_8));
     }
 }

@@ -60,6 +60,11 @@ final class NodeOperations implements Operations {
     }
 
     @Override
+    public @Nullable String refusal() {
+        return status.identity().refusal();
+    }
+
+    @Override
     public CompletableFuture<Map<String, Object>> status() {
         return engine.run(status::ofCluster);
     }
@@ -85,7 +90,7 @@ final class NodeOperations implements Operations {
             Neighbours.answer(request, copies::offer);
             return true;
         }
-        return false;
+        return status.identity().handle(request);
     }
 
     private Timer timer(Series series) {

@@ -14,6 +14,7 @@ import almanac.engine.task.Troubles;
 import almanac.engine.upload.Upload;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
+import almanac.server.identity.NodeIdentity;
 import almanac.server.pointer.PointerService;
 import almanac.server.store.StoreService;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -50,6 +51,7 @@ final class NodeStatus {
     private final Roster roster;
     private final NodeConfig self;
     private final Engine engine;
+    private final NodeIdentity identity;
     private final @Nullable PointerService pointer;
     private final @Nullable StoreService store;
 
@@ -57,11 +59,13 @@ final class NodeStatus {
             Roster roster,
             NodeConfig self,
             Engine engine,
+            NodeIdentity identity,
             @Nullable PointerService pointer,
             @Nullable StoreService store) {
         this.roster = roster;
         this.self = self;
         this.engine = engine;
+        this.identity = identity;
         this.pointer = pointer;
         this.store = store;
         engine.node().calls().answer(Ask.class, _ -> report());
@@ -71,14 +75,22 @@ final class NodeStatus {
         return roster.atStart().folderOf(self);
     }
 
+    NodeIdentity identity() {
+        return identity;
+    }
+
     boolean isReady() {
-        return engine.isReady() && (pointer == null || pointer.isReady()) && (store == null || store.isReady());
+        return identity.refusal() == null
+                && engine.isReady()
+                && (pointer == null || pointer.isReady())
+                && (store == null || store.isReady());
     }
 
     /** Tasks only. */
     Report report() {
         Map<String, Object> details = new LinkedHashMap<>();
         details.put("config", config());
+        details.put("identity", identity.status());
         details.put("background", background(engine.node().scheduler().troubles()));
         if (pointer != null) {
             details.put("pointer", pointer.status());

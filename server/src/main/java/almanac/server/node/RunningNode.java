@@ -15,6 +15,10 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.copy.CopyFolder;
 import almanac.server.http.HttpApi;
+import almanac.server.identity.Inquest;
+import almanac.server.identity.NodeIdentity;
+import almanac.server.identity.Witness;
+import almanac.server.identity.Witnesses;
 import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.PointerService;
 import almanac.server.pointer.RemotePointerStore;
@@ -66,14 +70,34 @@ public final class RunningNode implements AutoCloseable {
         Path folder = cluster.folderOf(self);
         TaskScheduler scheduler = new TaskScheduler(Math.clamp(cores / 2, 2, 16));
         PeerNetwork network = PeerNetwork.of(cluster, self);
+        Roster roster = own(new Roster(cluster, self.id()));
+        // A store's folder may be a volume of its own, and its mark must go where it goes.
+        Witness witness = new Witness(self.has(Role.STORE) ? folder.resolve("store") : folder);
+        network.speakFor(witness::eraId);
+        CompressingStore store = ObjectStores.open(cluster, network);
+        Vertx peerLoop = PeerNetwork.eventLoops(1);
+        Witnesses witnesses = new Witnesses(network, peerLoop);
+        Inquest inquest = new Inquest(
+                ObjectStores.marksOf(store, cluster, witnesses),
+                store,
+                witnesses,
+                () -> roster.current().nodes());
         PointerService pointerService =
-                self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network)) : null;
+                self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network, inquest::approve)) : null;
         StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
 
-        CompressingStore store = ObjectStores.open(cluster, network);
-        HttpPeers peers = new HttpPeers(cluster, network, PeerNetwork.eventLoops(1));
+        HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network);
-        Node shared = Node.of(self.id(), Roster.members(cluster), settings(cluster), scheduler, store, pointers, peers);
+        NodeIdentity identity = own(new NodeIdentity(
+                self, network, witness, inquest, pointers, pointerService == null ? null : pointerService.lineage()));
+        Node shared = Node.of(
+                self.id(),
+                Roster.members(cluster),
+                settings(cluster),
+                scheduler,
+                identity.store(),
+                identity.pointers(),
+                peers);
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
                 .count();
@@ -84,7 +108,6 @@ public final class RunningNode implements AutoCloseable {
             sorter = own(new ParallelRowSorter(
                     folder.resolve("scratch"), threads, Runtime.getRuntime().maxMemory() / 2));
         }
-        Roster roster = own(new Roster(cluster, self.id()));
         CopyFolder disk = self.has(Role.SERVE)
                 ? new CopyFolder(
                         folder.resolve("copies"),
@@ -94,7 +117,8 @@ public final class RunningNode implements AutoCloseable {
                         Trash.bytesPerSecond(cluster))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
-        NodeStatus status = new NodeStatus(roster, self, engine, pointerService, storeService);
+        NodeStatus status = new NodeStatus(roster, self, engine, identity, pointerService, storeService);
+        identity.start(scheduler.troubles());
         engine.start();
         roster.follow(changed -> {
             peers.learn(changed);

@@ -191,7 +191,7 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
         };
     }
 
-    private boolean isForced() {
+    boolean isForced() {
         return alike().stream().anyMatch(Report::forced);
     }
 

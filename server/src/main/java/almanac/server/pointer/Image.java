@@ -9,7 +9,8 @@ import java.util.zip.CRC32C;
 
 /** The whole map at one position of the log. The same bytes are a snapshot on disk and a transfer between nodes. */
 record Image(Position position, Changes map) {
-    private static final int FORMAT_VERSION = 1;
+    /** Version 1 has the same layout, but its readers would start the map without regard to its identity. */
+    private static final int FORMAT_VERSION = 2;
 
     /** The format version, the position, the map, and a CRC32C of all that. */
     byte[] toBytes() {
@@ -28,7 +29,7 @@ record Image(Position position, Changes map) {
         }
         Decoder in = new Decoder(bytes);
         long format = in.number();
-        if (format != FORMAT_VERSION) {
+        if (format > FORMAT_VERSION) {
             throw new IllegalStateException("the pointer snapshot has format " + format + "; use a newer release");
         }
         return new Image(Position.read(in), Wire.readChanges(in));

@@ -39,8 +39,6 @@ final class Member implements AutoCloseable {
     private static final long FAILURE_PAUSE_MILLIS = 500;
     /** Even a forced member gives the others this long to answer. */
     private static final long FORCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** A cold start that may lose swaps skips this many eras and revisions, so as to reuse none. */
-    private static final long LOSS_GAP = 1L << 32;
 
     private static final Image NOTHING = new Image(Position.NONE, new Changes(0, true, List.of()));
 
@@ -60,6 +58,7 @@ final class Member implements AutoCloseable {
     private final Map<String, NodeConfig> known = new HashMap<>();
 
     private final MemberDisk disk;
+    private final Lineage lineage;
     private final MemberCalls calls;
     private final Runnable onChange;
     private final SecureRandom random = new SecureRandom();
@@ -82,11 +81,18 @@ final class Member implements AutoCloseable {
     private @Nullable Position catchUpTarget;
     private long outSinceNanos = System.nanoTime();
 
-    Member(ClusterConfig cluster, NodeConfig node, MemberDisk disk, MemberCalls calls, Runnable onChange) {
+    Member(
+            ClusterConfig cluster,
+            NodeConfig node,
+            MemberDisk disk,
+            Lineage lineage,
+            MemberCalls calls,
+            Runnable onChange) {
         this.cluster = cluster;
         this.node = node;
         this.inFile = cluster.with(Role.POINTER);
         this.disk = disk;
+        this.lineage = lineage;
         this.calls = calls;
         this.onChange = onChange;
         this.progress = new ProgressWatch(RaftSettings.of(cluster));
@@ -172,12 +178,11 @@ final class Member implements AutoCloseable {
                 } else {
                     tend(run, previous);
                 }
-                pauseMillis = report().ready()
-                                && census.self().voters().equals(state.listed())
-                                && census.absent().isEmpty()
-                                && census.othersHoldQuorum()
-                        ? STEADY_POLL_MILLIS
-                        : POLL_MILLIS;
+                boolean steady = report().ready()
+                        && census.self().voters().equals(state.listed())
+                        && census.absent().isEmpty()
+                        && census.othersHoldQuorum();
+                pauseMillis = steady || lineage.objection() != null ? STEADY_POLL_MILLIS : POLL_MILLIS;
             } catch (IOException | RuntimeException e) {
                 note("trying again after " + AlmanacException.unwrap(e));
                 pauseMillis = FAILURE_PAUSE_MILLIS;
@@ -224,10 +229,10 @@ final class Member implements AutoCloseable {
             join(leader.get(), Wire.JOIN);
         } else if (promises != null && census.barsColdStart()) {
             resume(promises);
-        } else if (census.selfShouldFound() && census.equals(poll())) {
-            // Two equal polls prove a moment at which every member waited, so no earlier group can commit again.
+        } else if (census.selfShouldFound()) {
             found();
         } else {
+            lineage.forgetObstacle();
             await();
         }
     }
@@ -236,6 +241,10 @@ final class Member implements AutoCloseable {
     private void join(Report source, String path) throws IOException {
         state = busy(state.ticket());
         Admission admission = fetch(source, path);
+        if (!lineage.mayInstall(admission.image())) {
+            await();
+            return;
+        }
         begin(admission, admission.image().position().term(), List.of());
         note("joined with an image from " + source.id());
     }
@@ -257,7 +266,10 @@ final class Member implements AutoCloseable {
         }
         boolean forced = disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
         state = new State(state.listed(), Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
-        if (census.selfIsUnlisted()) {
+        String obstacle = lineage.obstacle();
+        if (obstacle != null) {
+            note(obstacle);
+        } else if (census.selfIsUnlisted()) {
             note("the other pointer nodes don't list this one in their cluster.json");
         } else if (!census.absent().isEmpty()) {
             note("waiting for a leader, or for " + census.absent() + " to start with the same pointer nodes listed");
@@ -270,16 +282,20 @@ final class Member implements AutoCloseable {
 
     /** Entries that were never committed count too: their outcome was unknown, so they may still land. */
     private void found() throws IOException {
-        Image promised = Objects.requireNonNull(own);
-        long gap = census.mayLoseSwaps() ? LOSS_GAP : 0;
-        Position first = Position.firstOf(promised.position().era() + 1 + gap, random.nextLong());
-        Changes map = new Changes(
-                promised.map().revision() + gap, true, promised.map().changes());
+        boolean mayLoseSwaps = census.mayLoseSwaps();
+        Image first = lineage.nextEra(Objects.requireNonNull(own), census.isForced(), mayLoseSwaps)
+                .orElse(null);
+        // Two equal polls prove a moment at which every member waited, so no earlier group can commit again.
+        if (first == null || !census.equals(poll())) {
+            await();
+            return;
+        }
         begin(
-                new Admission(state.listed().stream().map(this::peer).toList(), new Image(first, map)),
-                first.term(),
+                new Admission(state.listed().stream().map(this::peer).toList(), first),
+                first.position().term(),
                 census.tickets());
-        note("cold start at revision " + map.revision() + (gap == 0 ? "" : ", without the logs of some members"));
+        note("cold start at revision " + first.map().revision()
+                + (mayLoseSwaps ? ", without the logs of some members" : ""));
     }
 
     private void tend(RaftRun run, Census previous) throws IOException {
@@ -287,6 +303,11 @@ final class Member implements AutoCloseable {
         if (failure.isPresent()) {
             stopToResume(run);
             throw new IOException(failure.get());
+        }
+        if (lineage.isDisputed()) {
+            note("a node has seen a later history than this group's; stopping");
+            stop();
+            return;
         }
         // One that doesn't vote never times out, and so never forgets its leader.
         if (!(run.knowsLeader() && run.voters().contains(node.id())) && census.groupIsLost()) {
@@ -377,6 +398,7 @@ final class Member implements AutoCloseable {
 
     private void start(Path folder, Admission admission, long term, List<Long> invited) throws IOException {
         RaftRun run = new RaftRun(cluster, node, folder, admission, term, onChange);
+        lineage.follow(admission.image(), run.map());
         promises = null;
         state = new State(state.listed(), Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
     }
@@ -389,6 +411,7 @@ final class Member implements AutoCloseable {
     private void stop() {
         RaftRun run = run();
         state = busy(state.ticket());
+        lineage.stopped();
         caughtUp = false;
         catchUpTarget = null;
         outSinceNanos = System.nanoTime();

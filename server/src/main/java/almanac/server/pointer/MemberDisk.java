@@ -157,6 +157,16 @@ final class MemberDisk {
         }
     }
 
+    /** Without the log. Empty if there is none, or it is corrupt. */
+    Optional<Image> snapshot() throws IOException {
+        Path run = currentRun().orElse(null);
+        try {
+            return run == null ? Optional.empty() : Optional.of(Image.read(Files.readAllBytes(run.resolve(SNAPSHOT))));
+        } catch (CorruptFileException e) {
+            return Optional.empty();
+        }
+    }
+
     void markForced() throws IOException {
         Files.createDirectories(folder);
         Files.write(forceMark, new byte[0]);

@@ -99,6 +99,8 @@ final class PointerEndpoint implements AutoCloseable {
             sendImage(response, () -> run.admission().toBytes());
         } else if (path.equals(Wire.RESYNC)) {
             resync(response, run.map(), Long.parseLong(request.getParam("least")));
+        } else if (!path.equals(Wire.JOIN) && isOfAnotherEra(request, run)) {
+            sendToResync(request, run);
         } else if (path.equals(Wire.CHANGES)
                 && Long.toString(run.map().position().groupId()).equals(request.getParam("group"))) {
             sendChanges(request, run.map(), Long.parseLong(request.getParam("least")));
@@ -118,6 +120,20 @@ final class PointerEndpoint implements AutoCloseable {
                             .thenApplyAsync(_ -> run.admission().toBytes(), imageThread));
         } else {
             refuse(response, 404, "no such call");
+        }
+    }
+
+    private static boolean isOfAnotherEra(HttpServerRequest request, RaftRun run) {
+        Long era = PeerNetwork.eraOf(request);
+        return era != null && era != run.map().position().groupId();
+    }
+
+    /** Revisions of two eras can't be compared, so such a caller must first load the whole map, and check it. */
+    private void sendToResync(HttpServerRequest request, RaftRun run) {
+        if (request.path().equals(Wire.CHANGES) && run.leads()) {
+            reply(request.response(), feed.changesAfter(run.map(), 0, 0));
+        } else {
+            refuse(request.response(), 503, "this node has yet to check its map");
         }
     }
 

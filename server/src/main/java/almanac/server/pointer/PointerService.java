@@ -4,6 +4,8 @@ import almanac.engine.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.NodeIdentity;
+import almanac.server.identity.Point;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /** The pointer role of a node: one member of the Raft group that holds the compare-and-swap map. */
 public final class PointerService implements AutoCloseable {
@@ -26,20 +29,28 @@ public final class PointerService implements AutoCloseable {
         GRPC_LOG.setLevel(Level.SEVERE);
     }
 
+    /** Decides on a cold start, as {@link almanac.server.identity.Inquest#approve} does. */
+    public interface Approval {
+        List<Point> approve(Changes map, boolean forced, @Nullable Point shown);
+    }
+
+    private final Lineage lineage;
     private final Feed feed = new Feed();
     private final MemberCalls calls;
     private final Member member;
     private final PointerEndpoint endpoint;
 
-    private PointerService(ClusterConfig cluster, NodeConfig node, PeerNetwork network) {
+    private PointerService(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Approval approval) {
+        MemberDisk disk = disk(cluster, node);
+        this.lineage = new Lineage(approval, disk);
         this.calls = new MemberCalls(network);
-        this.member = new Member(cluster, node, disk(cluster, node), calls, feed::wake);
+        this.member = new Member(cluster, node, disk, lineage, calls, feed::wake);
         this.endpoint = new PointerEndpoint(network, member, feed);
     }
 
     /** Binds the node's pointer port and returns. The member then finds its way into the group, whatever its disk holds. */
-    public static PointerService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network) {
-        PointerService service = new PointerService(cluster, node, network);
+    public static PointerService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Approval approval) {
+        PointerService service = new PointerService(cluster, node, network, approval);
         try {
             // The port comes first: it keeps a second process of this node away from the folder.
             service.endpoint.listen(node);
@@ -97,6 +108,10 @@ public final class PointerService implements AutoCloseable {
     /** Before a planned stop: if this member leads, another takes over without waiting for an election. Blocks briefly. */
     public void handOver() {
         member.handOver();
+    }
+
+    public NodeIdentity.Member lineage() {
+        return lineage;
     }
 
     /** Whether this is a voting member that has caught up, in a group with a leader. */

@@ -1,7 +1,11 @@
 package almanac.server.s3;
 
+import almanac.engine.Role;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
+import almanac.server.identity.StoreMarks;
+import almanac.server.identity.StoreNodeMarks;
+import almanac.server.identity.Witnesses;
 import almanac.server.net.PeerNetwork;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ReplicatedObjectStore;
@@ -16,6 +20,13 @@ public final class ObjectStores {
                 ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()))
                 : new ReplicatedObjectStore(cluster, network);
         return new CompressingStore(store, CompressingStore.isWanted(cluster, usesS3(cluster)));
+    }
+
+    /** The marks of a store that {@link #open} gave. */
+    public static StoreMarks marksOf(CompressingStore store, ClusterConfig cluster, Witnesses witnesses) {
+        return store.plain() instanceof S3ObjectStore bucket
+                ? bucket.mark()
+                : new StoreNodeMarks(cluster.with(Role.STORE), witnesses);
     }
 
     public static boolean usesS3(ClusterConfig cluster) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
+import almanac.server.identity.StoreMarks;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ObjectRules;
 import almanac.server.store.Threads;
@@ -61,6 +62,10 @@ public final class S3ObjectStore implements ClosableObjectStore {
     }
 
     private final String bucket;
+    /** What every key starts with. */
+    private final String root;
+
+    private final BucketMark mark;
     private final Connections prompt;
     private final Connections bulk;
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
@@ -69,6 +74,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
 
     S3ObjectStore(S3Settings settings) {
         bucket = settings.bucket();
+        root = settings.prefix();
+        mark = new BucketMark(this, settings);
         prompt = new Connections(settings, "s3-prompt", 128, Duration.ofSeconds(2), Duration.ofSeconds(3));
         bulk = new Connections(settings, "s3-bulk", 32, Duration.ofSeconds(30), Duration.ofMinutes(15));
     }
@@ -82,8 +89,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
         return run(
                 lane,
                 name,
-                client ->
-                        client.putObject(put -> put.bucket(bucket).key(name).overrideConfiguration(limit(lane)), body));
+                client -> client.putObject(
+                        put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body));
     }
 
     @Override
@@ -117,15 +124,16 @@ public final class S3ObjectStore implements ClosableObjectStore {
         ObjectRules.checkListing(prefix, limit);
         ListObjectsV2Request request = ListObjectsV2Request.builder()
                 .bucket(bucket)
-                .prefix(prefix)
-                .startAfter(after.isEmpty() ? null : after)
+                .prefix(root + prefix)
+                .startAfter(after.isEmpty() ? null : root + after)
                 .maxKeys(Math.min(limit, MAX_KEYS_A_REQUEST))
                 .build();
         return call(Lane.BULK, prefix, client -> {
             List<Listed> listed = new ArrayList<>();
             for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
-                if (ObjectRules.isName(object.key())) {
-                    listed.add(new Listed(object.key(), object.size()));
+                String name = object.key().substring(root.length());
+                if (ObjectRules.isName(name)) {
+                    listed.add(new Listed(name, object.size()));
                 }
                 if (listed.size() == limit) {
                     break;
@@ -139,7 +147,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     public CompletableFuture<Void> delete(List<String> names) {
         List<ObjectIdentifier> keys = names.stream()
                 .map(name -> ObjectIdentifier.builder()
-                        .key(ObjectRules.checkName(name))
+                        .key(root + ObjectRules.checkName(name))
                         .build())
                 .toList();
         return run(Lane.BULK, "", client -> {
@@ -171,6 +179,14 @@ public final class S3ObjectStore implements ClosableObjectStore {
         }
     }
 
+    StoreMarks mark() {
+        return mark;
+    }
+
+    <T> CompletableFuture<T> call(String name, Function<S3Client, T> work) {
+        return call(Lane.PROMPT, name, work);
+    }
+
     private JoinedGets joinedGets(Lane lane) {
         return new JoinedGets(
                 IN_A_MOMENT,
@@ -180,7 +196,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     /** S3 shortens a range that runs past the end. */
     private byte[] upTo(S3Client client, String name, long offset, int length, Lane lane) {
         ResponseBytes<GetObjectResponse> reply = client.getObjectAsBytes(get -> get.bucket(bucket)
-                .key(name)
+                .key(root + name)
                 .range("bytes=" + offset + "-" + (offset + length - 1))
                 .overrideConfiguration(limit(lane)));
         byte[] bytes = reply.asByteArrayUnsafe();
@@ -194,12 +210,12 @@ public final class S3ObjectStore implements ClosableObjectStore {
     /** HTTP has no empty range. A listing, unlike HEAD, tells a missing key from a missing bucket. */
     private byte[] emptyRange(S3Client client, String name, long offset, Lane lane) {
         S3Object object = client
-                .listObjectsV2Paginator(
-                        list -> list.bucket(bucket).prefix(name).maxKeys(1).overrideConfiguration(limit(lane)))
+                .listObjectsV2Paginator(list ->
+                        list.bucket(bucket).prefix(root + name).maxKeys(1).overrideConfiguration(limit(lane)))
                 .contents()
                 .stream()
                 .findFirst()
-                .filter(first -> first.key().equals(name))
+                .filter(first -> first.key().equals(root + name))
                 .orElseThrow(() -> new MissingObjectException(name));
         if (offset > object.size()) {
             throw ObjectRules.outside(name, offset, 0);
@@ -209,7 +225,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
 
     private void streamOnce(S3Client client, String name, long length, Sink sink) throws IOException {
         ResponseInputStream<GetObjectResponse> body =
-                client.getObject(get -> get.bucket(bucket).key(name).checksumMode(ChecksumMode.ENABLED));
+                client.getObject(get -> get.bucket(bucket).key(root + name).checksumMode(ChecksumMode.ENABLED));
         try {
             if (body.response().contentLength() != length) {
                 // This fails if the reply was cut in the middle of that number.

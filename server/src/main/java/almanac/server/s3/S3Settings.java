@@ -18,7 +18,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** All that says which bucket to use, and as whom. The SDK is left nothing to discover. */
-record S3Settings(URI endpoint, Region region, String bucket, AwsCredentials credentials) {
+record S3Settings(URI endpoint, Region region, String bucket, String prefix, AwsCredentials credentials) {
     static S3Settings of(Map<String, String> settings, Map<String, String> environment) {
         String endpoint = required(settings, "s3_endpoint", "the settings in cluster.json");
         if (!endpoint.matches("https?://[^/@\\s]+/?")) {
@@ -29,6 +29,11 @@ record S3Settings(URI endpoint, Region region, String bucket, AwsCredentials cre
         if (!bucket.matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]")) {
             throw new IllegalArgumentException("s3_bucket must be a bucket's plain name, not a URL or an ARN");
         }
+        String prefix = settings.getOrDefault("s3_prefix", "");
+        if (!prefix.matches("([A-Za-z0-9][\\w.-]*(/|$)){0,8}") || prefix.length() > 256) {
+            throw new IllegalArgumentException(
+                    "s3_prefix must look like prod or teams/prices, in at most 256 characters");
+        }
         String id = required(environment, "AWS_ACCESS_KEY_ID", "the environment");
         String secret = required(environment, "AWS_SECRET_ACCESS_KEY", "the environment");
         String session = environment.getOrDefault("AWS_SESSION_TOKEN", "");
@@ -36,6 +41,7 @@ record S3Settings(URI endpoint, Region region, String bucket, AwsCredentials cre
                 URI.create(endpoint),
                 Region.of(region),
                 bucket,
+                prefix.isEmpty() || prefix.endsWith("/") ? prefix : prefix + "/",
                 session.isEmpty()
                         ? AwsBasicCredentials.create(id, secret)
                         : AwsSessionCredentials.create(id, secret, session));

@@ -102,6 +102,7 @@ final class LaneServer implements AutoCloseable {
             throw ErrorCode.UNAVAILABLE.because("the node is starting");
         }
         String path = request.path();
+        requireOwnEra(request);
         if (path.startsWith(Wire.OBJECT)) {
             String name = ObjectRules.checkName(path.substring(Wire.OBJECT.length()));
             if (request.method().equals(HttpMethod.PUT)) {
@@ -119,6 +120,18 @@ final class LaneServer implements AutoCloseable {
             // Freeing and copying files is slow, and mustn't hold up reads.
             ExecutorService pool = List.of(Wire.DELETE, Wire.VERIFY, Wire.PULL).contains(path) ? writers : readers;
             request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(path, body))));
+        }
+    }
+
+    /** A caller that names no era, such as a backup, may only read. A store without a mark takes all. */
+    private void requireOwnEra(HttpServerRequest request) {
+        Long own = network.era();
+        Long callers = PeerNetwork.eraOf(request);
+        boolean reads = request.method().equals(HttpMethod.GET)
+                || List.of(Wire.STATE, Wire.LAG, Wire.READ, Wire.LIST, Wire.VERIFY)
+                        .contains(request.path());
+        if (own != null && (callers == null ? !reads : !callers.equals(own))) {
+            throw ErrorCode.UNAVAILABLE.because("the store is in another era of history");
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.identity.Witness;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -45,7 +46,9 @@ final class LocalObjects implements AutoCloseable {
     LocalObjects(Path folder, StoreSettings settings) throws IOException {
         for (Path path : Disk.durableFiles(folder)) {
             // Records of a newer format would look like damage, and their logs would be deleted.
-            if (path.getFileName().toString().startsWith("format-") && !path.endsWith(FORMAT_AND_LOCK)) {
+            if (path.getFileName().toString().startsWith("format-")
+                    && !path.endsWith(FORMAT_AND_LOCK)
+                    && !path.endsWith(Witness.FORMAT)) {
                 throw new IOException(folder + " was written by a newer release; use that release");
             }
         }

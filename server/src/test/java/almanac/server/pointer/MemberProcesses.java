@@ -30,7 +30,8 @@ final class MemberProcesses implements AutoCloseable {
     /** One member, which ends with the process that started it. */
     public static void main(String[] arguments) throws IOException {
         ClusterConfig cluster = ClusterConfig.read(Path.of(arguments[0]));
-        PointerService.start(cluster, cluster.node(arguments[1]), new PeerNetwork(cluster.secret()));
+        PointerService.start(
+                cluster, cluster.node(arguments[1]), new PeerNetwork(cluster.secret()), (_, _, _) -> List.of());
         System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
     }

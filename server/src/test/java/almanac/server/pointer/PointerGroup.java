@@ -94,7 +94,8 @@ final class PointerGroup implements AutoCloseable {
 
     void start(int... members) {
         for (int member : members) {
-            running.computeIfAbsent(member, _ -> PointerService.start(cluster, node(member), network));
+            running.computeIfAbsent(
+                    member, _ -> PointerService.start(cluster, node(member), network, (_, _, _) -> List.of()));
         }
     }
 

@@ -1,0 +1,74 @@
+package almanac.server.identity;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Ids;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.StoredFiles;
+import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/** Tells by its objects whether a store without a mark, such as one of release 0.1.0, is a map's own. Calls block. */
+final class Adoption {
+    private static final int TABLES_TRIED = 8;
+    private static final int PAGE = 1000;
+    private static final String CURE =
+            "Put back the disks that belong together. For a new cluster, use empty store nodes, or an s3_prefix of its own";
+
+    private Adoption() {}
+
+    /** Throws a {@link Refusal} if it isn't, and {@code UNAVAILABLE} if the store can't tell yet. */
+    static void check(Changes map, ObjectStore store) {
+        List<FileRef> snapshots = map.changes().stream()
+                .filter(change -> change.key().startsWith(Pointer.FAMILY.prefix()) && change.value() != null)
+                .map(change -> Pointer.FAMILY.decoder().apply(change.value()).snapshot())
+                .limit(TABLES_TRIED)
+                .toList();
+        // A claim is named by the revision that opened it, so the map has been through all of its own.
+        for (String kind : List.of(ObjectNames.PACKS, ObjectNames.SEGMENTS)) {
+            requireNone(store, kind, kind + Ids.text(map.revision()) + "z");
+        }
+        if (map.revision() == 0) {
+            for (Address.Kind kind : Address.Kind.values()) {
+                requireNone(store, ObjectNames.prefix(kind), "");
+            }
+        }
+        StoredFiles files = new StoredFiles(store);
+        if (!snapshots.isEmpty() && snapshots.stream().noneMatch(snapshot -> holds(files, snapshot))) {
+            throw new Refusal("The store lacks the tables that the pointer nodes' map names. " + CURE);
+        }
+    }
+
+    private static void requireNone(ObjectStore store, String prefix, String after) {
+        List<ObjectStore.Listed> page = store.list(prefix, after, PAGE).join();
+        for (;
+                !page.isEmpty();
+                page = store.list(prefix, page.getLast().name(), PAGE).join()) {
+            for (ObjectStore.Listed object : page) {
+                if (ObjectNames.isOurs(object.name())) {
+                    throw new Refusal("The store holds data, such as %s, that the pointer nodes' map never wrote. %s"
+                            .formatted(object.name(), CURE));
+                }
+            }
+        }
+    }
+
+    private static boolean holds(StoredFiles files, FileRef file) {
+        try {
+            files.readOnce(file, Lane.BULK).join();
+            return true;
+        } catch (CompletionException e) {
+            return switch (AlmanacException.unwrap(e)) {
+                case MissingObjectException _, CorruptFileException _, IllegalArgumentException _ -> false;
+                default -> throw e;
+            };
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package almanac.server.identity;
+
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.server.config.NodeConfig;
+import almanac.server.identity.Point.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the store and every node whether a pointer group may start from a map. It changes nothing, so after a refusal
+ * the right disks can simply be put back.
+ */
+public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, Supplier<List<NodeConfig>> nodes) {
+    /**
+     * Blocks, and returns the points that have been seen. Throws a {@link Refusal}, or {@code UNAVAILABLE} while the store
+     * can't be asked.
+     *
+     * @param forced whether the operator has agreed to lose later swaps of the same line
+     * @param shown a point that some node showed earlier
+     */
+    public List<Point> approve(Changes map, boolean forced, @Nullable Point shown) {
+        List<Testimony> ofStore = marks.read().join();
+        List<Testimony> all = new ArrayList<>(ofStore);
+        all.addAll(witnesses.askAll(nodes.get()).join());
+        all.add(new Testimony("another node", shown, false, null));
+        weigh(Point.of(map), ofStore, all, forced);
+        if (isUnmarked(ofStore)) {
+            Adoption.check(map, store);
+        }
+        return all.stream().map(Testimony::seen).filter(Objects::nonNull).toList();
+    }
+
+    static boolean isUnmarked(List<Testimony> ofStore) {
+        return ofStore.stream().allMatch(testimony -> testimony.seen() == null);
+    }
+
+    /** Once the store vouches for the map, a node with another history has a wrong disk, and keeps only itself out. */
+    static void weigh(@Nullable Point map, List<Testimony> ofStore, List<Testimony> all, boolean forced) {
+        boolean vouched = map != null
+                && ofStore.stream().allMatch(word -> word.seen() != null && map.judge(word.seen()) == Verdict.LEADS_ON);
+        for (Testimony word : all) {
+            Point seen = word.seen();
+            if (seen == null) {
+                continue;
+            }
+            Verdict verdict = map == null ? Verdict.FOREIGN : map.judge(seen);
+            if (vouched && (verdict == Verdict.FOREIGN || verdict == Verdict.FORKED)) {
+                continue;
+            }
+            if (word.following() && verdict != Verdict.FOREIGN) {
+                throw new Refusal(
+                        "This cluster's pointer service is already running: %s follows it. Give this node the current cluster.json, and it will join"
+                                .formatted(word.holder()));
+            }
+            if (verdict == Verdict.FOREIGN || (verdict != Verdict.LEADS_ON && !forced)) {
+                throw Refusal.of(map, word.holder(), seen);
+            }
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package almanac.server.identity;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import almanac.engine.Cbor;
+import almanac.engine.ErrorCode;
+import almanac.engine.Role;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.PointerStore;
+import almanac.engine.task.Troubles;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.net.Versions;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's part: it keeps its witness saved, compares it with the others', and says why it refuses to work. */
+public final class NodeIdentity implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
+    private static final long SAVE_MILLIS = 50;
+    private static final long REVIEW_MILLIS = 1000;
+    private static final int REVIEWS_BETWEEN_COMPARISONS = 5;
+
+    /** This node's pointer member. */
+    public interface Member {
+        /** Stops the member if its map lacks swaps that led to the point. With {@code proven}, the caller has seen that. */
+        void compareWith(Point seen, boolean proven);
+
+        @Nullable
+        String objection();
+    }
+
+    private final NodeConfig self;
+    private final PeerNetwork network;
+    private final Witness witness;
+    private final Inquest inquest;
+    private final VettedMap map;
+    private final @Nullable Member member;
+    private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
+            3, Thread.ofPlatform().name("identity").daemon().factory());
+
+    private volatile @Nullable String refusal;
+    private boolean doubted;
+    private int reviews;
+
+    public NodeIdentity(
+            NodeConfig self,
+            PeerNetwork network,
+            Witness witness,
+            Inquest inquest,
+            PointerStore pointers,
+            @Nullable Member member) {
+        this.self = self;
+        this.network = network;
+        this.witness = witness;
+        this.inquest = inquest;
+        this.member = member;
+        this.map = new VettedMap(pointers, witness, inquest.marks(), inquest.store());
+    }
+
+    public void start(Troubles troubles) {
+        var _ = threads.scheduleWithFixedDelay(
+                () -> troubles.attempt("save the identity", () -> save(false)), 0, SAVE_MILLIS, MILLISECONDS);
+        var _ = threads.scheduleWithFixedDelay(
+                () -> troubles.attempt("check the identity", this::review), 0, REVIEW_MILLIS, MILLISECONDS);
+    }
+
+    public PointerStore pointers() {
+        return map;
+    }
+
+    public ObjectStore store() {
+        return new GuardedStore(inquest.store(), map);
+    }
+
+    /** Why this node won't work until the operator steps in. Any thread. */
+    public @Nullable String refusal() {
+        return refusal;
+    }
+
+    /** The fields are listed in docs/identity.md. */
+    public Map<String, Object> status() {
+        Map<String, Object> status = new LinkedHashMap<>();
+        Point seen = witness.point();
+        String reason = refusal;
+        if (seen != null) {
+            status.put("cluster", seen.identity().cluster());
+            status.put("line", seen.identity().line());
+        }
+        status.put("versions", Versions.OWN);
+        status.put("other_releases", network.otherReleases());
+        status.put("refusing", reason == null ? 0 : 1);
+        if (reason != null) {
+            status.put("refusal", reason);
+        }
+        return status;
+    }
+
+    /** Answers a call from {@link Witnesses}, and returns whether it was one. */
+    public boolean handle(HttpServerRequest request) {
+        if (!request.path().startsWith(Witnesses.PATH)) {
+            return false;
+        }
+        request.response().putHeader(Versions.HEADER, Versions.OWN);
+        if (!network.isFromNode(request)) {
+            request.response().setStatusCode(ErrorCode.UNAUTHORIZED.status()).end();
+            return true;
+        }
+        String verb = request.path().substring(Witnesses.PATH.length());
+        Context loop = Vertx.currentContext();
+        request.body()
+                .compose(body -> Future.fromCompletionStage(hear(verb, body.getBytes()), loop))
+                .onSuccess(_ -> request.response().end(Buffer.buffer(Cbor.encode(testimony()))))
+                .onFailure(_ -> request.response()
+                        .setStatusCode(ErrorCode.UNAVAILABLE.status())
+                        .end());
+        return true;
+    }
+
+    private CompletableFuture<?> hear(String verb, byte[] body) {
+        if (verb.equals(Witnesses.ASK)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        Point point = Point.read(body);
+        if (member != null) {
+            member.compareWith(point, verb.equals(Witnesses.DISPUTE));
+        }
+        if (!verb.equals(Witnesses.MARK) || !self.has(Role.STORE)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        witness.see(point);
+        return witness.hasSynced(point)
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.runAsync(() -> save(true), threads);
+    }
+
+    private Testimony testimony() {
+        return new Testimony(
+                (self.has(Role.STORE) ? "the store of node " : "node ") + self.id(),
+                witness.point(),
+                map.isFollowing(),
+                member == null ? null : member.objection());
+    }
+
+    /** A reason counts once it is there for a second time, since an ordinary cold start passes through some. */
+    private void review() {
+        String reason = findReason();
+        if (reason != null && doubted && refusal == null) {
+            LOG.error("This node refuses to work. {}.", reason);
+        } else if (reason == null && refusal != null) {
+            LOG.info("The cause of this node's refusal is gone");
+        }
+        refusal = doubted ? reason : null;
+        doubted = reason != null;
+        if (doubted || ++reviews % REVIEWS_BETWEEN_COMPARISONS == 0) {
+            compare();
+        }
+    }
+
+    private @Nullable String findReason() {
+        String objection = member == null ? null : member.objection();
+        if (objection != null || map.refusal() != null || map.followed() != null) {
+            return objection != null ? objection : map.refusal();
+        }
+        return inquest.witnesses().askAll(pointerNodes()).join().stream()
+                .map(Testimony::objection)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Finds a second pointer group, or one that started while this node, with its evidence, was away. */
+    private void compare() {
+        Point seen = witness.point();
+        Point followed = map.followed();
+        if (seen != null) {
+            String verb = map.wentBack() ? Witnesses.DISPUTE : Witnesses.SHOW;
+            for (NodeConfig node : pointerNodes()) {
+                var _ = inquest.witnesses().call(node, verb, seen);
+            }
+        }
+        if (followed != null && map.isFollowing()) {
+            // The store has the era's first revision already, so this costs it no write.
+            var _ = map.confirm(followed.at(followed.era().after() + 1));
+        }
+        save(true);
+    }
+
+    private List<NodeConfig> pointerNodes() {
+        return inquest.nodes().get().stream()
+                .filter(node -> node.has(Role.POINTER))
+                .toList();
+    }
+
+    private void save(boolean sync) {
+        try {
+            witness.save(sync);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        threads.shutdown();
+        witness.save(true);
+    }
+}

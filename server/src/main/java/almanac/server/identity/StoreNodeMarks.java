@@ -1,0 +1,62 @@
+package almanac.server.identity;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.server.config.NodeConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The marks of store nodes are their witnesses. Two eras can't both have a majority of them. */
+public record StoreNodeMarks(List<NodeConfig> nodes, Witnesses witnesses) implements StoreMarks {
+    @Override
+    public CompletableFuture<List<Testimony>> read() {
+        return round(Witnesses.ASK, null);
+    }
+
+    @Override
+    public CompletableFuture<?> advance(Point point) {
+        return round(Witnesses.MARK, point);
+    }
+
+    private CompletableFuture<List<Testimony>> round(String verb, @Nullable Point point) {
+        Round round = new Round(point);
+        for (NodeConfig node : nodes) {
+            var _ = witnesses.call(node, verb, point).whenComplete(round::answered);
+        }
+        return round.result;
+    }
+
+    private final class Round {
+        private final @Nullable Point asked;
+        private final List<Testimony> agreed = new ArrayList<>();
+        private final CompletableFuture<List<Testimony>> result = new CompletableFuture<>();
+        private final List<Throwable> refusals = new ArrayList<>();
+        private int pending = nodes.size();
+
+        Round(@Nullable Point asked) {
+            this.asked = asked;
+        }
+
+        synchronized void answered(@Nullable Testimony answer, @Nullable Throwable refusal) {
+            Point seen = answer == null ? null : answer.seen();
+            if (refusal != null) {
+                refusals.add(AlmanacException.unwrap(refusal));
+            } else if (answer != null && asked != null && seen != null && !asked.sharesEra(seen)) {
+                refusals.add(Refusal.of(asked, answer.holder(), seen));
+            } else if (answer != null) {
+                agreed.add(answer);
+            }
+            pending--;
+            if (agreed.size() > nodes.size() / 2) {
+                result.complete(List.copyOf(agreed));
+            } else if (nodes.size() - refusals.size() <= nodes.size() / 2) {
+                result.completeExceptionally(refusals.getFirst());
+            } else if (pending == 0) {
+                result.completeExceptionally(
+                        ErrorCode.UNAVAILABLE.because("Too few store nodes answer. Start the others."));
+            }
+        }
+    }
+}

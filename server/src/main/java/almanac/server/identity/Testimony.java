@@ -1,0 +1,16 @@
+package almanac.server.identity;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node or a bucket says of the history.
+ *
+ * @param holder who, in words for the operator
+ * @param following whether it has just heard from a pointer leader
+ * @param objection why its pointer member won't start, or why it can't take part at all
+ */
+public record Testimony(
+        String holder,
+        @Nullable Point seen,
+        boolean following,
+        @Nullable String objection) {}

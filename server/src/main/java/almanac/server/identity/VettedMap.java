@@ -1,0 +1,181 @@
+package almanac.server.identity;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.PointerStore;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pointer service, as far as its history leads on from what this node has seen, and the store has taken its mark.
+ * Each era begins with a whole map, which the mirror gets only after those checks. Any thread.
+ */
+final class VettedMap implements PointerStore {
+    /** The feed speaks at least every 300 ms. */
+    private static final long FOLLOWING_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final long REFUSED_PAUSE_MILLIS = 1000;
+    private static final Executor OWN_THREAD =
+            task -> Thread.ofPlatform().name("identity-check").daemon().start(task);
+
+    private final PointerStore pointers;
+    private final Witness witness;
+    private final StoreMarks marks;
+    private final ObjectStore store;
+
+    private volatile @Nullable Point followed;
+    private volatile @Nullable String refusal;
+    private volatile boolean wentBack;
+    private volatile long heardNanos = System.nanoTime() - FOLLOWING_NANOS;
+
+    VettedMap(PointerStore pointers, Witness witness, StoreMarks marks, ObjectStore store) {
+        this.pointers = pointers;
+        this.witness = witness;
+        this.marks = marks;
+        this.store = store;
+    }
+
+    /** How far the mirror has come. Null until a map has passed. */
+    @Nullable
+    Point followed() {
+        return followed;
+    }
+
+    @Nullable
+    String refusal() {
+        return refusal;
+    }
+
+    /** Whether the group has given a lower revision than before, as when its machines are restored with their memory. */
+    boolean wentBack() {
+        return wentBack;
+    }
+
+    boolean isFollowing() {
+        return System.nanoTime() - heardNanos < FOLLOWING_NANOS;
+    }
+
+    /** Null if this node may write. */
+    @Nullable
+    AlmanacException obstacle() {
+        String reason = refusal;
+        return reason == null && followed != null
+                ? null
+                : ErrorCode.UNAVAILABLE.because(reason == null ? "This node is starting. Try again." : reason + ".");
+    }
+
+    /** Has the store hold the point. If that has gone on to another era, this node stops until it has followed. */
+    CompletableFuture<?> confirm(Point point) {
+        return marks.advance(point).handle((_, failure) -> {
+            Point now = followed;
+            Throwable cause = failure == null ? null : AlmanacException.unwrap(failure);
+            if (now != null && now.sharesEra(point) && !wentBack && (cause == null || cause instanceof Refusal)) {
+                refusal = cause == null ? null : cause.getMessage();
+            }
+            if (cause != null) {
+                throw unavailable(cause);
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<SwapResult>> swap(List<Swap> swaps) {
+        AlmanacException obstacle = obstacle();
+        return obstacle == null
+                ? pointers.swap(swaps)
+                : completedFuture(Collections.nCopies(
+                        swaps.size(), new SwapResult.Unknown(obstacle.problem().message())));
+    }
+
+    @Override
+    public CompletableFuture<Long> barrier() {
+        String reason = refusal;
+        if (reason != null) {
+            return failedFuture(ErrorCode.UNAVAILABLE.because(reason + "."));
+        }
+        Point seen = witness.point();
+        return pointers.barrier().thenApply(revision -> {
+            if (seen != null && revision < seen.revision()) {
+                Refusal behind = Refusal.of(seen.at(revision), "this node", seen);
+                wentBack = true;
+                refusal = behind.getMessage();
+                throw unavailable(behind);
+            }
+            return revision;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Changes> changesAfter(long revision) {
+        return pointers.changesAfter(revision).thenCompose(changes -> {
+            Point before = followed;
+            if (changes.complete()) {
+                return CompletableFuture.supplyAsync(() -> vet(changes), OWN_THREAD)
+                        .exceptionallyCompose(this::turnDown);
+            }
+            if (before == null || wentBack) {
+                return turnDown(ErrorCode.UNAVAILABLE.because("The pointer service's map has not been checked."));
+            }
+            follow(before.at(changes.revision()));
+            return completedFuture(changes);
+        });
+    }
+
+    private Changes vet(Changes map) {
+        Point point = Point.of(map);
+        if (point == null) {
+            throw new IllegalStateException("a running map has no identity");
+        }
+        Point seen = witness.point();
+        if (seen != null && (wentBack ? point.judge(seen) : point.judgeRunning(seen)) != Point.Verdict.LEADS_ON) {
+            throw Refusal.of(point, "this node's folder", seen);
+        }
+        Point before = followed;
+        if (before == null || !before.sharesEra(point)) {
+            if (before == null && Inquest.isUnmarked(marks.read().join())) {
+                Adoption.check(map, store);
+            }
+            marks.advance(point).join();
+            wentBack = false;
+            refusal = null;
+        }
+        follow(point);
+        return map;
+    }
+
+    private void follow(Point point) {
+        witness.see(point);
+        followed = point;
+        heardNanos = System.nanoTime();
+    }
+
+    /** After a pause, since the mirror asks again at once, and each try moves the whole map. */
+    private CompletableFuture<Changes> turnDown(Throwable failure) {
+        Throwable cause = AlmanacException.unwrap(failure);
+        if (cause instanceof Refusal) {
+            refusal = cause.getMessage();
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    throw unavailable(cause);
+                },
+                CompletableFuture.delayedExecutor(refusal == null ? 0 : REFUSED_PAUSE_MILLIS, TimeUnit.MILLISECONDS));
+    }
+
+    private static RuntimeException unavailable(Throwable cause) {
+        return switch (cause) {
+            case Refusal _ -> ErrorCode.UNAVAILABLE.because(cause.getMessage() + ".");
+            case RuntimeException other -> other;
+            default -> new IllegalStateException(cause);
+        };
+    }
+}

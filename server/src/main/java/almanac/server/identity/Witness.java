@@ -1,0 +1,130 @@
+package almanac.server.identity;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.Cbor;
+import almanac.engine.catalog.Identity;
+import almanac.server.store.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The latest point of history that this node has seen, in memory and in a file. The file starts with the revision, which
+ * is overwritten in place, so that it needs no room on a full disk. Then come a CRC32C of all else, and the identity.
+ */
+public final class Witness {
+    public static final String FILE = "identity";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+    private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
+    /** Keeps release 0.1.0, which knows of no identity, out of a store's folder. */
+    public static final String FORMAT = "format-2";
+
+    private final Path file;
+    private final Object saving = new Object();
+    private volatile @Nullable Point point;
+    private @Nullable Point saved;
+    private volatile @Nullable Point synced;
+
+    public Witness(Path folder) throws IOException {
+        file = folder.resolve(FILE);
+        point = Files.exists(file) ? parse(Files.readAllBytes(file)) : null;
+        saved = point;
+    }
+
+    /** Any thread. */
+    public @Nullable Point point() {
+        return point;
+    }
+
+    /** Any thread. */
+    public @Nullable Long eraId() {
+        Point held = point;
+        return held == null ? null : held.era().id();
+    }
+
+    /** Moves on to the point if that leads on from the last, and returns what it then holds. Any thread. */
+    public synchronized Point see(Point next) {
+        Point held = point;
+        if (held != null && !next.supersedes(held)) {
+            return held;
+        }
+        point = next;
+        return next;
+    }
+
+    /** Whether the disk is known to hold that point, or a later one of its era. Any thread. */
+    boolean hasSynced(Point wanted) {
+        Point held = synced;
+        return held != null && held.sharesEra(wanted) && held.revision() >= wanted.revision();
+    }
+
+    /** Blocks. Without {@code sync}, a later revision of the same era outlives the process, but perhaps no power cut. */
+    public void save(boolean sync) throws IOException {
+        synchronized (saving) {
+            Point now = point;
+            if (now == null || now.equals(sync ? synced : saved)) {
+                return;
+            }
+            byte[] identity = Cbor.encode(now.identity());
+            ByteBuffer bytes = ByteBuffer.allocate(HEAD_BYTES + identity.length)
+                    .putLong(now.revision())
+                    .putInt(checksum(now.revision(), identity))
+                    .put(identity);
+            if (saved != null && saved.sharesEra(now) && Files.exists(file)) {
+                try (FileChannel channel = FileChannel.open(file, WRITE)) {
+                    channel.write(bytes.slice(0, HEAD_BYTES), 0);
+                    if (sync) {
+                        channel.force(false);
+                        synced = now;
+                    }
+                }
+            } else {
+                replace(bytes.array());
+                synced = now;
+            }
+            saved = now;
+        }
+    }
+
+    private void replace(byte[] bytes) throws IOException {
+        Path folder = Files.createDirectories(requireNonNull(file.getParent()));
+        Files.write(folder.resolve(FORMAT), new byte[0]);
+        Path draft = Files.write(folder.resolve(FILE + ".new"), bytes, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Disk.sync(folder);
+    }
+
+    private @Nullable Point parse(byte[] bytes) {
+        if (bytes.length > HEAD_BYTES) {
+            ByteBuffer head = ByteBuffer.wrap(bytes);
+            long revision = head.getLong();
+            byte[] identity = Arrays.copyOfRange(bytes, HEAD_BYTES, bytes.length);
+            if (head.getInt() == checksum(revision, identity)) {
+                return new Point(Cbor.decode(identity, 0, Identity.class), revision);
+            }
+        }
+        LOG.warn("{} is damaged. This node will take its identity from the others again", file);
+        return null;
+    }
+
+    private static int checksum(long revision, byte[] identity) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(revision).flip());
+        checksum.update(identity);
+        return (int) checksum.getValue();
+    }
+}

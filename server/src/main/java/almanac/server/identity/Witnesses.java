@@ -1,0 +1,104 @@
+package almanac.server.identity;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Cbor;
+import almanac.server.config.NodeConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.net.Versions;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Calls to other nodes' witnesses. They need neither a map nor a store. Any thread. */
+public final class Witnesses {
+    static final String PATH = "/internal/identity/";
+    /** Has no effect. */
+    static final String ASK = "ask";
+    /** Brings a point for a store node to hold. */
+    static final String MARK = "mark";
+    /** Brings a point for a pointer node to compare its map with. */
+    static final String SHOW = "show";
+    /** The same, from a node to which the group has since given a lower revision of the same era. */
+    static final String DISPUTE = "dispute";
+
+    private static final long ASK_MILLIS = 1000;
+    /** A mark waits for a sync. */
+    private static final long MARK_MILLIS = 3000;
+
+    private final PeerNetwork network;
+    private final Context context;
+    private final HttpClient client;
+
+    public Witnesses(PeerNetwork network, Vertx loop) {
+        this.network = network;
+        this.context = loop.getOrCreateContext();
+        this.client = loop.httpClientBuilder()
+                .with(network.clientOptions().setKeepAliveTimeout(20))
+                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
+                .build();
+    }
+
+    /** The word of those that answer soon. */
+    CompletableFuture<List<Testimony>> askAll(List<NodeConfig> nodes) {
+        List<CompletableFuture<@Nullable Testimony>> answers = nodes.stream()
+                .map(node -> call(node, ASK, null).exceptionally(refusal -> objectionOf(node, refusal)))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers.stream()
+                        .map(CompletableFuture::join)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    private static Testimony objectionOf(NodeConfig node, Throwable refusal) {
+        return new Testimony(
+                "node " + node.id(),
+                null,
+                false,
+                AlmanacException.unwrap(refusal).getMessage());
+    }
+
+    /** Null without an answer in time. Fails with a {@link Refusal} if the node can't work with this one. */
+    CompletableFuture<@Nullable Testimony> call(NodeConfig node, String verb, @Nullable Point point) {
+        long millis = verb.equals(MARK) ? MARK_MILLIS : ASK_MILLIS;
+        CompletableFuture<@Nullable Testimony> answer = new CompletableFuture<>();
+        context.runOnContext(_ -> network.open(
+                        client,
+                        network.request(HttpMethod.POST, node.host(), node.url().getPort(), PATH + verb)
+                                .setTimeout(millis))
+                .compose(request -> request.exceptionHandler(_ -> {})
+                        .send(Buffer.buffer(point == null ? new byte[0] : point.toBytes()))
+                        .compose(response -> read(node, response)))
+                .onComplete(result -> {
+                    if (result.cause() instanceof Refusal refusal) {
+                        answer.completeExceptionally(refusal);
+                    } else {
+                        answer.complete(result.result());
+                    }
+                }));
+        return answer.completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
+    }
+
+    private static Future<Testimony> read(NodeConfig node, HttpClientResponse response) {
+        String versions = response.getHeader(Versions.HEADER);
+        if (response.statusCode() != 401) {
+            return response.statusCode() == 200
+                    ? response.body().map(body -> Cbor.decode(body.getBytes(), 0, Testimony.class))
+                    : Future.failedFuture(response.statusMessage());
+        }
+        return Future.failedFuture(new Refusal(
+                Versions.OWN.equals(versions)
+                        ? "Node " + node.id()
+                                + " has another cluster.secret, or another node has its address. Give every node the same files"
+                        : Versions.mismatch("Node " + node.id(), versions)));
+    }
+}

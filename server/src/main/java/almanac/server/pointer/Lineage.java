@@ -1,0 +1,138 @@
+package almanac.server.pointer;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.catalog.Identity;
+import almanac.engine.port.PointerStore.Change;
+import almanac.engine.port.PointerStore.Changes;
+import almanac.server.identity.NodeIdentity;
+import almanac.server.identity.Point;
+import almanac.server.identity.Refusal;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a member to its cluster's one line of history. For the member's thread, but for what the interface adds. */
+final class Lineage implements NodeIdentity.Member {
+    /** A cold start that may lose swaps skips this many eras and revisions, so as to reuse none. */
+    private static final long LOSS_GAP = 1L << 32;
+
+    private record Running(Point start, PointerMap map) {}
+
+    private final PointerService.Approval approval;
+    private final MemberDisk disk;
+    private final SecureRandom random = new SecureRandom();
+
+    private volatile @Nullable Running running;
+    private volatile @Nullable Running disputed;
+    private volatile @Nullable Point shown;
+    private volatile @Nullable String objection;
+    private @Nullable String obstacle;
+    private boolean diskIsOurs;
+
+    Lineage(PointerService.Approval approval, MemberDisk disk) {
+        this.approval = approval;
+        this.disk = disk;
+    }
+
+    /** The first image of the era that would follow that log. Empty if it may not begin, or not yet. */
+    Optional<Image> nextEra(Image log, boolean forced, boolean mayLoseSwaps) {
+        List<Point> seen;
+        try {
+            seen = approval.approve(log.map(), forced, shown);
+        } catch (Refusal | AlmanacException | CompletionException e) {
+            Throwable cause = AlmanacException.unwrap(e);
+            objection = cause instanceof Refusal ? cause.getMessage() : null;
+            obstacle = cause instanceof Refusal ? objection : "waiting for the store (" + cause.getMessage() + ")";
+            return Optional.empty();
+        }
+        Point end = Point.of(log.map());
+        Identity identity = end == null ? Identity.newLine(null, random::nextLong) : end.identity();
+        long era = log.position().era();
+        long revision = log.map().revision();
+        for (Point point : seen) {
+            if (forced && point.identity().isOfLine(identity)) {
+                era = Math.max(era, point.era().number());
+                revision = Math.max(revision, point.revision());
+            }
+        }
+        long step = 1 + (forced || mayLoseSwaps ? LOSS_GAP : 0);
+        Position first = Position.firstOf(era + step, random.nextLong());
+        Identity.Era next =
+                new Identity.Era(first.era(), first.groupId(), log.map().revision(), forced);
+        return Optional.of(new Image(first, with(identity.then(next), log.map(), revision + step)));
+    }
+
+    /** The new revision makes every mirror load the whole map, and so check it. */
+    private static Changes with(Identity identity, Changes map, long revision) {
+        String key = Identity.FAMILY.key("");
+        List<Change> changes = new ArrayList<>(map.changes());
+        changes.removeIf(change -> change.key().equals(key));
+        changes.add(new Change(key, revision, Identity.FAMILY.encoder().apply(identity)));
+        return new Changes(revision, true, changes);
+    }
+
+    /** Whether the image may replace what the disk holds, which is so unless that is of another line. */
+    boolean mayInstall(Image image) throws IOException {
+        if (!diskIsOurs) {
+            Point held = disk.snapshot().map(own -> Point.of(own.map())).orElse(null);
+            Point offered = Point.of(image.map());
+            if (held != null && offered != null && !held.identity().isOfLine(offered.identity())) {
+                objection =
+                        "This pointer node's disk belongs to %s, but the other members run %s. Put the right disk back, or start it with an empty folder"
+                                .formatted(held, offered);
+                obstacle = objection;
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The member has begun a run from that image. */
+    void follow(Image image, PointerMap map) {
+        Point start = Point.of(image.map());
+        running = start == null ? null : new Running(start, map);
+        diskIsOurs = true;
+        forgetObstacle();
+    }
+
+    void stopped() {
+        running = null;
+    }
+
+    /** Whether some node has shown that the running group lacks swaps that were committed. */
+    boolean isDisputed() {
+        Running now = running;
+        return now != null && now.equals(disputed);
+    }
+
+    /** Why the last try to found or to join came to nothing. */
+    @Nullable
+    String obstacle() {
+        return obstacle;
+    }
+
+    void forgetObstacle() {
+        obstacle = null;
+        objection = null;
+    }
+
+    @Override
+    public void compareWith(Point seen, boolean proven) {
+        Running now = running;
+        if (now != null
+                && ((proven && now.start().sharesEra(seen))
+                        || now.start().at(now.map().revision()).judgeRunning(seen) == Point.Verdict.BEHIND)) {
+            shown = seen;
+            disputed = now;
+        }
+    }
+
+    @Override
+    public @Nullable String objection() {
+        return objection;
+    }
+}

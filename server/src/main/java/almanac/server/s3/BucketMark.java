@@ -1,0 +1,105 @@
+package almanac.server.s3;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.ErrorCode;
+import almanac.format.CorruptFileException;
+import almanac.server.identity.Point;
+import almanac.server.identity.Refusal;
+import almanac.server.identity.StoreMarks;
+import almanac.server.identity.Testimony;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import tools.jackson.core.JacksonException;
+
+/** A bucket's mark is one object under the cluster's prefix, which only conditional writes replace. */
+final class BucketMark implements StoreMarks {
+    /** No object of the engine has a dot in its name. */
+    static final String NAME = "almanac.identity";
+
+    private static final int ATTEMPTS = 5;
+
+    private record Held(Point point, String tag) {}
+
+    private final S3ObjectStore store;
+    private final String bucket;
+    private final String key;
+    private final String holder;
+
+    BucketMark(S3ObjectStore store, S3Settings settings) {
+        this.store = store;
+        this.bucket = settings.bucket();
+        this.key = settings.prefix() + NAME;
+        this.holder = "s3://" + bucket + "/" + settings.prefix();
+    }
+
+    @Override
+    public CompletableFuture<List<Testimony>> read() {
+        return store.call(NAME, client -> {
+            Held held = get(client);
+            return List.of(new Testimony(holder, held == null ? null : held.point(), false, null));
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> advance(Point point) {
+        return store.call(NAME, client -> {
+            for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+                Held held = get(client);
+                if (point.supersedes(held == null ? null : held.point())) {
+                    put(client, point, held);
+                } else if (point.sharesEra(requireNonNull(held).point())) {
+                    return true;
+                } else {
+                    throw Refusal.of(point, holder, held.point());
+                }
+            }
+            throw ErrorCode.UNAVAILABLE.because("Other nodes keep changing " + key + ". Try again.");
+        });
+    }
+
+    private @Nullable Held get(S3Client client) {
+        try {
+            ResponseBytes<GetObjectResponse> reply =
+                    client.getObjectAsBytes(get -> get.bucket(bucket).key(key));
+            return new Held(Point.read(reply.asByteArray()), reply.response().eTag());
+        } catch (NoSuchKeyException e) {
+            return null;
+        } catch (CorruptFileException | JacksonException e) {
+            throw new Refusal(holder + NAME + " is damaged, or is of a newer release. Use that release, or delete it");
+        }
+    }
+
+    /** The caller reads the mark again, so a lost race is no failure. */
+    private void put(S3Client client, Point point, @Nullable Held former) {
+        PutObjectRequest plain =
+                PutObjectRequest.builder().bucket(bucket).key(key).build();
+        RequestBody body = RequestBody.fromBytes(point.toBytes());
+        try {
+            client.putObject(
+                    plain.copy(put -> {
+                        if (former == null) {
+                            put.ifNoneMatch("*");
+                        } else {
+                            put.ifMatch(former.tag());
+                        }
+                    }),
+                    body);
+        } catch (S3Exception e) {
+            switch (e.statusCode()) {
+                case 409, 412 -> {}
+                // A server without conditional writes.
+                case 501 -> client.putObject(plain, body);
+                default -> throw e;
+            }
+        }
+    }
+}
