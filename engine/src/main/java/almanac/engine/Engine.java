@@ -20,6 +20,7 @@ import almanac.engine.upkeep.Balancer;
 import almanac.engine.upkeep.Cleaner;
 import almanac.engine.upkeep.Compactor;
 import almanac.engine.upkeep.StoreChange;
+import almanac.engine.upload.Builders;
 import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.Uploads;
@@ -147,7 +148,7 @@ public final class Engine {
 
     /** The builder that should take a table's uploads and exports. Any thread. */
     public String builderFor(TableName table) {
-        return node.members().ranked(Role.BUILD, table.toString()).getFirst();
+        return new Builders(node.members(), node.catalog()).ranked(table).getFirst();
     }
 
     public Node node() {

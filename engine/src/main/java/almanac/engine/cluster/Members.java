@@ -126,6 +126,10 @@ public final class Members {
         return !down.contains(node);
     }
 
+    public boolean isLeaving(String node) {
+        return percentage(node) == LEAVING;
+    }
+
     /** The nodes of a role in the order in which they should take on a piece of work: live ones first. */
     public List<String> ranked(Role role, String work) {
         long workHash = RANKING.of(work.getBytes(UTF_8));
@@ -135,7 +139,7 @@ public final class Members {
             nodes.sort(fitFirst(workHash));
         }
         nodes.sort(Comparator.comparing(isDraining::test));
-        nodes.sort(Comparator.comparing(node -> percentage(node) == LEAVING));
+        nodes.sort(Comparator.comparing(this::isLeaving));
         return liveFirst(nodes);
     }
 

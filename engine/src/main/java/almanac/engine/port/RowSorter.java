@@ -72,6 +72,9 @@ public interface RowSorter {
         CompletableFuture<byte[]> file(int partition);
     }
 
+    /** False while the scratch disk fails, and for a while after. Another builder had better take the work. Any thread. */
+    boolean isSound();
+
     /** Reads as far as the header. {@code part} counts from 1. A file without even a header is {@code EMPTY_UPLOAD}. */
     CompletableFuture<Source> open(Body body, Dialect dialect, int part);
 

@@ -113,8 +113,7 @@ public final class PartUploads {
             }
             if (upload.resumable() && upload.progress().state() == Upload.State.OPEN) {
                 checkParts(id, parts);
-                transaction.replace(
-                        record, upload.at(new Upload.Progress(Upload.State.BUILDING, node.id(), 0, parts, null)));
+                transaction.replace(record, upload.at(Upload.Progress.first(Upload.State.BUILDING, node.id(), parts)));
             } else if (upload.progress().parts() != parts) {
                 throw ErrorCode.UPLOAD_CLOSED.because("The upload is being committed with other parts.");
             }

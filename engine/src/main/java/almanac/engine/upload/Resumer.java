@@ -20,35 +20,56 @@ import almanac.engine.task.Tasks;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Sees uploads in parts from their accepted commit to their end, taking over from any builder that fails. */
+/**
+ * Sees uploads in parts from their accepted commit to their end, taking over from any builder that fails. The record
+ * counts the attempts, since an upload may itself be what kills its builders.
+ */
 final class Resumer {
-    private static final Logger LOG = LoggerFactory.getLogger(Resumer.class);
     private static final int PARTS_AT_ONCE = 4;
+    private static final int MAX_ATTEMPTS = 4;
+
+    /** After so many lost attempts an upload is a suspect. Those run one at a time, so that none is blamed for another. */
+    private static final int SUSPECT_ATTEMPTS = 2;
+
+    private static final String WORK = "finish upload";
 
     private final Node node;
     private final UploadLog log;
     private final RowSorter sorter;
     private final Spills spills;
+    private final Builders builders;
     private final Set<Long> active = new HashSet<>();
+    private final Set<Long> activeSuspects = new HashSet<>();
+
+    /** For each upload, this process's attempt. It lasts through outages and takeovers, which are no fault of either. */
+    private final Map<Long, Long> ownAttempts = new HashMap<>();
+
+    /** For each upload, the attempt whose builder said that it was stopping, and so didn't die of it. */
+    private final Map<Long, Long> excusedAttempts = new HashMap<>();
 
     Resumer(Node node, UploadLog log, RowSorter sorter, Spills spills) {
         this.node = node;
         this.log = log;
         this.sorter = sorter;
         this.spills = spills;
+        this.builders = new Builders(node.members(), node.catalog());
     }
 
     void start() {
         Tasks.repeat(node.scheduler(), "resume uploads", 500, this::resumeWhatIsDue);
+        Tasks.repeat(node.scheduler(), "mark builder", 250, () -> {
+            if (node.catalog().isFollowing()) {
+                builders.mark(node.id(), sorter.isSound());
+            }
+        });
     }
 
     void resumeWhatIsDue() {
@@ -56,14 +77,30 @@ final class Resumer {
             return;
         }
         spills.dropUnless(id -> Upload.isRecorded(node.catalog(), id));
+        ownAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
+        excusedAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
         for (Versioned<Upload> record : node.catalog().list(Upload.FAMILY, "")) {
             long id = record.get().id();
             String tenant = record.get().table().tenant();
+            Upload.Progress progress = record.get().progress();
+            if (node.members().isLeaving(progress.builder())
+                    && !progress.attempts().isEmpty()) {
+                excusedAttempts.put(id, progress.attempts().getLast());
+            }
+            boolean suspect = othersAttempts(record.get()).size() >= SUSPECT_ATTEMPTS;
             // An accepted commit can't be refused for want of a slot, so it waits for one.
-            if (isDue(record.get()) && log.slots().hasRoomFor(tenant) && active.add(id)) {
+            if (isDue(record.get())
+                    && (!suspect || activeSuspects.isEmpty())
+                    && log.slots().hasRoomFor(tenant)
+                    && active.add(id)) {
                 log.slots().take(tenant, 1);
+                if (suspect) {
+                    activeSuspects.add(id);
+                }
                 node.scheduler().start("upload", () -> {
-                    if (!Tasks.attempt("upload", () -> takeOn(record))) {
+                    boolean ended = node.scheduler().troubles().attempt(WORK, Ids.text(id), () -> takeOn(record));
+                    activeSuspects.remove(id);
+                    if (!ended) {
                         node.scheduler().sleep(1000);
                     }
                     active.remove(id);
@@ -81,21 +118,36 @@ final class Resumer {
                 && upload.progress().state() != Upload.State.OPEN
                 && (builder.equals(node.id())
                         || (orphaned
-                                && members.ranked(Role.BUILD, upload.table().toString())
-                                        .getFirst()
-                                        .equals(node.id())));
+                                && builders.ranked(upload.table()).getFirst().equals(node.id())));
     }
 
-    /** Every attempt has an epoch of its own, so that no two write an object of one name. */
+    private List<Long> othersAttempts(Upload upload) {
+        Long own = ownAttempts.get(upload.id());
+        return upload.progress().attempts().stream()
+                .filter(attempt -> !attempt.equals(own) && !attempt.equals(excusedAttempts.get(upload.id())))
+                .toList();
+    }
+
+    /** Each run has an epoch of its own, so that no two write an object of one name. */
     private void takeOn(Versioned<Upload> record) {
-        Upload.Progress was = record.get().progress();
-        Upload.Progress mine = new Upload.Progress(was.state(), node.id(), was.epoch() + 1, was.parts(), was.saved());
+        Upload upload = record.get();
+        List<Long> attempts = new ArrayList<>(othersAttempts(upload));
+        attempts.add(ownAttempts.computeIfAbsent(upload.id(), _ -> Ids.next(node.scheduler())));
+        Upload.Progress mine = upload.progress().passedTo(node.id(), attempts);
         // A conflict may be with this very swap, so the record decides.
-        node.catalog().swap(new Transaction().replace(record, record.get().at(mine)));
+        node.catalog().swap(new Transaction().replace(record, upload.at(mine)));
         Versioned<Upload> taken = node.catalog().read(Upload.FAMILY, record.name());
         if (taken.value() != null && taken.get().progress().equals(mine)) {
-            log.run(taken, this::finish);
+            log.run(taken, workflow -> attempts.size() > MAX_ATTEMPTS ? workflow.fail(tooHeavy()) : finish(workflow));
         }
+    }
+
+    private static Problem tooHeavy() {
+        return ErrorCode.TOO_LARGE
+                .because(
+                        "A builder stopped or failed " + MAX_ATTEMPTS + " times while it worked on this upload, so it"
+                                + " was given up and wrote nothing. It may need more memory than the builders have; see their logs.")
+                .problem();
     }
 
     private Outcome finish(UploadWorkflow workflow) {
@@ -103,18 +155,40 @@ final class Resumer {
             Replacement built = workflow.upload().progress().saved();
             return workflow.stageAndCommit(built != null ? built : build(workflow), List.of());
         } catch (AlmanacException e) {
+            if (!e.code().isRefusal() && !sorter.isSound()) {
+                return passOn(workflow, e);
+            }
             if (!e.code().isRefusal() && e.code() != ErrorCode.STORAGE_FULL) {
                 throw e;
             }
             return workflow.fail(e.problem());
         } catch (MissingObjectException e) {
             throw e;
-        } catch (RuntimeException e) {
-            LOG.warn("upload {} failed", Ids.text(workflow.upload().id()), e);
-            return workflow.fail(ErrorCode.INTERNAL
-                    .because("Node " + node.id() + " failed; see its log.")
-                    .problem());
+        } catch (RuntimeException | Error e) {
+            node.scheduler().troubles().failed(WORK, Ids.text(workflow.upload().id()), e);
+            return passOn(workflow, ErrorCode.INTERNAL.because("Node " + node.id() + " failed; see its log."));
         }
+    }
+
+    /** After a failure of this builder's own, has another try, or this one if it is alone. The last failure is the end. */
+    private Outcome passOn(UploadWorkflow workflow, AlmanacException failure) {
+        Upload upload = workflow.upload();
+        if (upload.progress().attempts().size() >= MAX_ATTEMPTS) {
+            return workflow.fail(failure.problem());
+        }
+        Versioned<Upload> record = log.record(upload.table(), upload.id());
+        if (record.value() != null && record.get().progress().equals(upload.progress())) {
+            ownAttempts.remove(upload.id());
+            String next = builders.ranked(upload.table()).stream()
+                    .filter(builder ->
+                            !builder.equals(node.id()) && node.members().isLive(builder))
+                    .findFirst()
+                    .orElse(node.id());
+            Upload.Progress passed =
+                    upload.progress().passedTo(next, upload.progress().attempts());
+            node.catalog().swap(new Transaction().replace(record, upload.at(passed)));
+        }
+        throw failure;
     }
 
     private Replacement build(UploadWorkflow workflow) {
@@ -173,7 +247,7 @@ final class Resumer {
                 node.await(sorter.open(body, upload.options().dialectOfPart(part.encoding()), number))) {
             Schema schema = schemaOf.apply(source.header());
             RowSorter.Spill rows = node.await(source.spill(schema, table.hash()));
-            spilled.put(number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));
+            spilled.put(number, Spills.Spilled.of(number, part.firstSequence(), source.header(), schema, rows));
             return schema;
         }
     }

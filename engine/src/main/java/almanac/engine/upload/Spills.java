@@ -2,8 +2,10 @@ package almanac.engine.upload;
 
 import almanac.engine.port.RowSorter;
 import almanac.format.Schema;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -11,22 +13,38 @@ import org.jspecify.annotations.Nullable;
 
 /** The sorted rows of the parts that this builder received. They spare it reading the parts again, and no more. */
 final class Spills {
-    /** {@code attempt} is the {@link Part#firstSequence} of the bytes that it came from. */
-    record Spilled(long attempt, List<String> header, Schema schema, RowSorter.Spill rows) {}
+    /**
+     * @param attempt the {@link Part#firstSequence} of the bytes that it came from
+     * @param header its own for part 1, whose order counts, and otherwise the schema's columns
+     */
+    record Spilled(long attempt, List<String> header, Schema schema, RowSorter.Spill rows) {
+        static Spilled of(int part, long attempt, List<String> header, Schema schema, RowSorter.Spill rows) {
+            return new Spilled(attempt, part == 1 ? header : schema.columns(), schema, rows);
+        }
+    }
 
-    private final Map<Long, Map<Integer, Spilled>> byUpload = new TreeMap<>();
+    private final Map<Long, NavigableMap<Integer, Spilled>> byUpload = new TreeMap<>();
 
+    /** A header can take half a megabyte, so the parts share one. A part with other columns is read again instead. */
     void put(long upload, int part, Spilled spilled) {
-        Spilled replaced =
-                byUpload.computeIfAbsent(upload, _ -> new TreeMap<>()).put(part, spilled);
+        NavigableMap<Integer, Spilled> parts = byUpload.computeIfAbsent(upload, _ -> new TreeMap<>());
+        Spilled replaced = parts.remove(part);
         if (replaced != null) {
             replaced.rows().close();
+        }
+        Schema shared = part == 1 || parts.isEmpty()
+                ? spilled.schema()
+                : parts.firstEntry().getValue().schema();
+        if (shared.equals(spilled.schema())) {
+            parts.put(part, Spilled.of(part, spilled.attempt(), spilled.header(), shared, spilled.rows()));
+        } else {
+            spilled.rows().close();
         }
     }
 
     @Nullable
     Spilled peek(long upload, int part) {
-        return byUpload.getOrDefault(upload, Map.of()).get(part);
+        return byUpload.getOrDefault(upload, Collections.emptyNavigableMap()).get(part);
     }
 
     /** Hands an upload's spills over to a workflow, which closes them. */

@@ -73,13 +73,28 @@ public record Upload(
      * @param epoch rises each time that a builder takes the upload on
      * @param parts how many the client committed
      * @param saved the saved data files, from {@code STAGING} on
+     * @param attempts an id for each process that has taken it on, and another after each failure of its own
      */
     public record Progress(
             State state,
             String builder,
             int epoch,
             int parts,
-            @Nullable Replacement saved) {}
+            @Nullable Replacement saved,
+            List<Long> attempts) {
+        /** A record of release 0.1.0 has no attempts. */
+        public Progress {
+            attempts = Objects.requireNonNullElse(attempts, List.of());
+        }
+
+        static Progress first(State state, String builder, int parts) {
+            return new Progress(state, builder, 0, parts, null, List.of());
+        }
+
+        Progress passedTo(String next, List<Long> attemptsNow) {
+            return new Progress(state, next, epoch + 1, parts, saved, attemptsNow);
+        }
+    }
 
     /** Whether the mirror has the upload's record. */
     public static boolean isRecorded(Catalog catalog, long id) {

@@ -203,8 +203,8 @@ final class UploadWorkflow {
 
     private void checkpoint(Replacement built) {
         Upload.Progress was = upload.progress();
-        Upload next =
-                upload.at(new Upload.Progress(Upload.State.STAGING, was.builder(), was.epoch(), was.parts(), built));
+        Upload next = upload.at(new Upload.Progress(
+                Upload.State.STAGING, was.builder(), was.epoch(), was.parts(), built, was.attempts()));
         String name = Ids.text(upload.id());
         node.catalog()
                 .swap(new Transaction()

@@ -28,9 +28,32 @@ final class FakeSorter implements RowSorter {
     private final int rowsPerFile;
     private int openSpills;
 
+    /** Runs for each data file that it is asked for, and may throw. */
+    Runnable beforeFile = () -> {};
+
+    private boolean sound = true;
+
     FakeSorter(Life life, int rowsPerFile) {
         this.life = life;
         this.rowsPerFile = rowsPerFile;
+    }
+
+    /** Makes the scratch disk fail from its next use on. */
+    void breakDisk() {
+        beforeFile = () -> {
+            sound = false;
+            throw ErrorCode.UNAVAILABLE.because("The scratch disk has failed.");
+        };
+    }
+
+    void mendDisk() {
+        beforeFile = () -> {};
+        sound = true;
+    }
+
+    @Override
+    public boolean isSound() {
+        return sound;
     }
 
     int openSpills() {
@@ -58,6 +81,7 @@ final class FakeSorter implements RowSorter {
 
             @Override
             public CompletableFuture<byte[]> file(int partition) {
+                beforeFile.run();
                 return life.compute(() -> write(spills, duplicates, new Slice(bits, partition)));
             }
         };

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import almanac.engine.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -17,14 +16,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Consecutive runs merged slot by slot into a scratch file: the index, then the records. It dies with the process. */
 final class DiskRun implements Run {
+    private final Scratch scratch;
     private final ScratchFile file;
     private final AtomicInteger users = new AtomicInteger(1);
 
-    private DiskRun(ScratchFile file) {
+    private DiskRun(Scratch scratch, ScratchFile file) {
+        this.scratch = scratch;
         this.file = file;
     }
 
-    static DiskRun write(Path path, List<MemoryRun> runs) throws IOException {
+    static DiskRun write(Scratch scratch, Path path, List<MemoryRun> runs) throws IOException {
         ScratchFile file = new ScratchFile(FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
         try {
             long[] index = new long[SLOTS + 1];
@@ -44,7 +45,7 @@ final class DiskRun implements Run {
                 }
             }
             out.finish();
-            return new DiskRun(file);
+            return new DiskRun(scratch, file);
         } catch (IOException | RuntimeException e) {
             file.close();
             throw e;
@@ -85,7 +86,7 @@ final class DiskRun implements Run {
         try {
             file.read(offset, target, position, length);
         } catch (IOException e) {
-            throw ErrorCode.UNAVAILABLE.because("The builder could not read its scratch disk (" + e + "). Try again.");
+            throw scratch.failed(e);
         }
     }
 }

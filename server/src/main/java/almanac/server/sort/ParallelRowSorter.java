@@ -3,16 +3,13 @@ package almanac.server.sort;
 import almanac.engine.AlmanacException;
 import almanac.engine.port.Body;
 import almanac.engine.port.RowSorter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Parses and sorts on many cores. Any thread may call it, no call blocks, and futures complete on its own threads. */
 public final class ParallelRowSorter implements RowSorter, AutoCloseable {
+    private final Scratch scratch;
     private final Budget budget;
     private final Lanes lanes;
     private final SortMemory memory;
@@ -20,10 +17,10 @@ public final class ParallelRowSorter implements RowSorter, AutoCloseable {
 
     /** Rows that don't fit in {@code memoryBytes}, which all uploads share, go to {@code scratchFolder}. */
     public ParallelRowSorter(Path scratchFolder, int threads, long memoryBytes) {
-        clear(scratchFolder);
+        scratch = new Scratch(scratchFolder);
         budget = Budget.of(memoryBytes, threads);
         lanes = new Lanes(threads);
-        memory = new SortMemory(budget, scratchFolder, lanes.disk);
+        memory = new SortMemory(budget, scratch, lanes.disk);
         turns = new FileTurns(budget.fileBytes(), threads, lanes.bulk);
     }
 
@@ -41,6 +38,15 @@ public final class ParallelRowSorter implements RowSorter, AutoCloseable {
         return new PartitionSort(spills.stream().map(SpilledRows.class::cast).toList(), duplicates, lanes, turns);
     }
 
+    @Override
+    public boolean isSound() {
+        return scratch.isSound();
+    }
+
+    public Scratch scratch() {
+        return scratch;
+    }
+
     /** The text and parsed rows that are in memory now. */
     public long heldBytes() {
         return memory.heldBytes();
@@ -56,16 +62,5 @@ public final class ParallelRowSorter implements RowSorter, AutoCloseable {
     public void close() {
         memory.close();
         lanes.close();
-    }
-
-    private static void clear(Path folder) {
-        try (DirectoryStream<Path> files =
-                Files.newDirectoryStream(Files.createDirectories(folder), Files::isRegularFile)) {
-            for (Path file : files) {
-                Files.delete(file);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("can't prepare the scratch folder " + folder, e);
-        }
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortMemory {
     private final Budget budget;
-    private final Path folder;
+    private final Scratch scratch;
     private final Executor disk;
     /** The open ones, by how much of each is in memory and not on its way out. */
     private final NavigableSet<Shelf> shelves = new TreeSet<>(
@@ -33,9 +33,9 @@ final class SortMemory {
     private long filesWritten;
     private long shelvesMade;
 
-    SortMemory(Budget budget, Path folder, Executor disk) {
+    SortMemory(Budget budget, Scratch scratch, Executor disk) {
         this.budget = budget;
-        this.folder = folder;
+        this.scratch = scratch;
         this.disk = disk;
     }
 
@@ -102,7 +102,7 @@ final class SortMemory {
                 return;
             }
             List<Place> batch = largest.claim();
-            Path path = folder.resolve(++filesWritten + ".run");
+            Path path = scratch.folder().resolve(++filesWritten + ".run");
             writers++;
             disk.execute(() -> write(largest, batch, path));
         }
@@ -113,10 +113,11 @@ final class SortMemory {
         Throwable failure = null;
         try {
             written = DiskRun.write(
-                    path, batch.stream().map(place -> (MemoryRun) place.run).toList());
+                    scratch,
+                    path,
+                    batch.stream().map(place -> (MemoryRun) place.run).toList());
         } catch (IOException e) {
-            failure = ErrorCode.STORAGE_FULL.because("The builder's scratch disk can't take this upload ("
-                    + e.getClass().getSimpleName() + "). Free some space there, then try again.");
+            failure = scratch.failed(e);
         } catch (RuntimeException | Error e) {
             failure = e;
         }

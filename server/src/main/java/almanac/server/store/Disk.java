@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Whole reads and writes, and durable folders. */
 public final class Disk {
+    private static final long LEAST_FREE_BYTES = 1 << 20;
+
     private Disk() {}
 
     /** Writes an object's pieces at their places in a file. */
@@ -56,6 +58,14 @@ public final class Disk {
         for (long next = position; bytes.hasRemaining(); ) {
             next += channel.write(bytes, next);
         }
+    }
+
+    /** Whether a failure in a folder came from a want of space, and not from a fault. Java gives no error number. */
+    public static boolean isFull(Path folder, IOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("No space left")
+                || message.contains("quota exceeded")
+                || (Files.isDirectory(folder) && folder.toFile().getUsableSpace() < LEAST_FREE_BYTES);
     }
 
     public static void sync(Path fileOrFolder) throws IOException {

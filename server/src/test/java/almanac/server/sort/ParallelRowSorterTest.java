@@ -175,7 +175,8 @@ class ParallelRowSorterTest {
             Files.delete(folder);
             String large = numbered(1_000_000);
             assertThat(refusal(() -> spill(sorter, body(large), PLAIN, 1)).code())
-                    .isEqualTo(ErrorCode.STORAGE_FULL);
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(sorter.isSound()).isFalse();
             await(() -> sorter.heldBytes() == 0);
             assertThat(spill(sorter, body(numbered(1000)), PLAIN, 1).rows()).isEqualTo(1000);
             Files.createDirectory(folder);
