@@ -77,11 +77,6 @@ public record Edited(
         return columns;
     }
 
-    /** That of the latest edit that still holds a place. */
-    public long version() {
-        return places.values().stream().mapToLong(Place::version).max().orElse(0);
-    }
-
     /** @param names the new name of each column that gets one */
     public Edited renamed(Map<String, String> names) {
         return new Edited(

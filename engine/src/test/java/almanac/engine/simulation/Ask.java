@@ -2,9 +2,15 @@ package almanac.engine.simulation;
 
 import almanac.engine.Caller;
 import almanac.engine.TableName;
+import almanac.engine.catalog.EditPolicy;
+import almanac.engine.catalog.Placement;
+import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** One write of a client, however often it is sent. Its token is its own, which is how a commit is traced back to it. */
 final class Ask {
@@ -24,8 +30,8 @@ final class Ask {
         }
     }
 
-    /** An upload's record, as the pointer store first had it. */
-    record Opening(long upload, long base, boolean overwrite) {}
+    /** The terms on which an upload was opened. */
+    record Opening(long upload, long base, boolean overwrite, EditPolicy policy) {}
 
     final Ledger ledger;
     final Binding binding;
@@ -57,6 +63,24 @@ final class Ask {
         return intent instanceof Intent.Restore restore
                 ? UploadOptions.ofRestore(restore.base(), restore.refuse())
                 : ((Intent.Replace) intent).options();
+    }
+
+    RuleOptions rule() {
+        return Objects.requireNonNullElse(options().rule(), RuleOptions.UNSTATED);
+    }
+
+    /** The new name of each column that gets one. */
+    Map<String, String> renames() {
+        return Objects.requireNonNullElse(rule().renames(), List.<String>of()).stream()
+                .map(rename -> rename.split(":"))
+                .collect(Collectors.toMap(names -> names[0], names -> names[1]));
+    }
+
+    /** How it is opened on a table with these settings. */
+    Opening opening(long upload, long base, Placement settings) {
+        boolean overwrite = Objects.requireNonNullElse(options().overwriteEdits(), settings.overwriteEdits());
+        EditPolicy own = new EditPolicy(rule().onClash(), null, rule().allowShrink());
+        return new Opening(upload, base, overwrite, own.or(settings.policy()));
     }
 
     @Override

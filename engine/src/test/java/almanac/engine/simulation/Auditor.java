@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Watches each swap as it applies. It takes from the engine only the order of the commits, enters each in its table's
@@ -136,12 +137,8 @@ final class Auditor {
         } else if (change.key().startsWith(Upload.FAMILY.prefix()) && change.value() != null) {
             open(cluster.pointers.get(Upload.FAMILY, name));
         } else if (change.key().startsWith(Placement.FAMILY.prefix())) {
-            Ledger ledger = ledger(TableName.parse(name));
-            Placement placement = cluster.pointers.get(Placement.FAMILY, name);
-            if (ledger.overwrites != (placement != null && placement.overwriteEdits())) {
-                ledger.overwrites = !ledger.overwrites;
-                ledger.overwritesSinceMillis = cluster.world.nowMillis();
-            }
+            ledger(TableName.parse(name)).settings =
+                    Objects.requireNonNullElse(cluster.pointers.get(Placement.FAMILY, name), Placement.DEFAULT);
         } else if (change.key().startsWith(Claims.Claim.FAMILY.prefix())) {
             Claims.Claim claim = cluster.pointers.get(Claims.Claim.FAMILY, name);
             forgetExpired();
@@ -165,19 +162,12 @@ final class Auditor {
         } else if (isRemembered(binding)) {
             assertThat(upload.base()).as("the base of a retry of %s", ask).isEqualTo(binding.base);
         }
-        if (options.base() != null || options.overwriteEdits() != null) {
-            assertThat(upload.overwrite()).isEqualTo(options.base() != null || options.overwriteEdits());
-        } else if (ask.ledger.overwritesSinceMillis < binding.sinceMillis) {
-            assertThat(upload.overwrite())
-                    .as("the table's default, for %s", ask)
-                    .isEqualTo(ask.ledger.overwrites);
-        }
         if (upload.resumable()) {
             settle(ask, "upload " + upload.id());
         } else if (binding.base == null && !options.dryRun()) {
             binding.base = upload.base();
         }
-        ask.openings.add(new Ask.Opening(upload.id(), upload.base(), upload.overwrite()));
+        ask.openings.add(ask.opening(upload.id(), upload.base(), ask.ledger.settings));
     }
 
     /** A small file's upload never has a record. Its base is in its outcome. */
@@ -198,7 +188,7 @@ final class Auditor {
                 Upload.Kind.ONE_REQUEST,
                 Request.of(ask.caller, options),
                 options,
-                options.base() != null || Objects.requireNonNullElse(options.overwriteEdits(), ask.ledger.overwrites),
+                false,
                 EditPolicy.UNSET,
                 end.base(),
                 null);
@@ -212,7 +202,8 @@ final class Auditor {
         Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
         Table table = new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
         List<FileRef> files = new ArrayList<>(List.of(pointer.snapshot(), snapshot.base()));
-        table.layers().forEach(layer -> files.addAll(layer.files().files()));
+        snapshot.edits().forEach(run -> files.addAll(run.files()));
+        files.addAll(table.base().files());
         Saved before = current.put(ledger.name, new Saved(ledger, table, files));
         retained.put(pointer.snapshot(), current.get(ledger.name));
         if (snapshot.version() != ledger.now().version()) {
@@ -221,7 +212,7 @@ final class Auditor {
             if (commit.kind() == Commit.Kind.REPLACE && !opened.containsKey(commit.upload())) {
                 open(openedByItsCommit(table));
             }
-            commit.tokens().forEach(token -> commit(asks.get(token), snapshot));
+            commit.tokens().forEach(token -> commit(asks.get(token), table));
             checkSpelling(ledger, before == null ? null : before.table().base().schema(), table);
         } else if (before != null) {
             retained.remove(before.files().getFirst());
@@ -235,10 +226,25 @@ final class Auditor {
                 .isLessThanOrEqualTo(MAX_RUNS);
         if (table.exists()) {
             model.checkSchema(table.schema());
-            assertThat(rowsOf(table))
-                    .as("%s as saved at version %d", ledger.name, model.version())
-                    .isEqualTo(model.rows());
+            checkRows(ledger, rowsOf(table));
         }
+    }
+
+    private static void checkRows(Ledger ledger, Map<String, Map<String, String>> saved) {
+        Model model = ledger.now();
+        Replaced replaced = ledger.stepOf(model.version()).replaced();
+        Stream.concat(saved.keySet().stream(), model.rows().keySet().stream())
+                .filter(key -> !Objects.equals(saved.get(key), model.rows().get(key)))
+                .forEach(key -> {
+                    throw new AssertionError("%s of %s at version %d is saved as %s, not as %s: %s"
+                            .formatted(
+                                    key,
+                                    ledger.name,
+                                    model.version(),
+                                    saved.get(key),
+                                    model.rows().get(key),
+                                    replaced == null ? model.edited().get(key) : replaced.explain(key)));
+                });
     }
 
     /** A dropped table whose history has expired keeps its version, and no file. */
@@ -261,19 +267,22 @@ final class Auditor {
         if (commit.kind() == Commit.Kind.REPLACE
                 && ledger.at(opened.get(commit.upload()).base()).exists()) {
             List<String> columns = table.schema().columns();
+            Map<String, String> renames = asks.get(commit.tokens().getFirst()).renames();
             List<String> staying = before.columns().stream()
+                    .map(column -> renames.getOrDefault(Schema.fold(column), column))
                     .filter(column -> Schema.indexOf(columns, column) >= 0)
                     .toList();
             assertThat(columns.subList(0, staying.size())).isEqualTo(staying);
         }
     }
 
-    private void commit(Ask ask, Snapshot snapshot) {
+    private void commit(Ask ask, Table saved) {
+        Snapshot snapshot = saved.snapshot();
         Ledger ledger = ask.ledger;
         Model now = ledger.now();
         Commit commit = snapshot.commit();
         cluster.world.note("audit", "version " + snapshot.version() + " is " + ask.caller.token());
-        Meeting meeting = null;
+        Replaced replaced = null;
         Model next;
         try {
             next = switch (ask.intent) {
@@ -281,8 +290,8 @@ final class Auditor {
                 case Intent.Create(Model shape) -> now.exists() ? null : now.create(shape);
                 case Intent.Drop _ -> now.exists() ? now.drop() : null;
                 case Intent.Replace _, Intent.Restore _ -> {
-                    meeting = meet(ask, commit.upload());
-                    yield meeting.result;
+                    replaced = meet(ask, commit.upload());
+                    yield replaced.result(rowsOf(saved)::containsKey);
                 }
             };
         } catch (AlmanacException e) {
@@ -294,22 +303,23 @@ final class Auditor {
         }
         ask.commits.add(snapshot.version());
         List<Edit> edits = ask.intent instanceof Batch batch ? batch.edits() : List.of();
+        Map<String, String> renames = replaced == null ? Map.of() : ask.renames();
         long since =
                 Math.max(ask.binding.sinceMillis, ledger.stepOf(now.version()).sinceMillis());
-        ledger.add(new Ledger.Step(next, commit.kind(), edits, meeting, cluster.world.nowMillis(), since));
+        ledger.add(new Ledger.Step(next, commit.kind(), edits, replaced, renames, cluster.world.nowMillis(), since));
     }
 
-    private Meeting meet(Ask ask, long upload) {
+    private Replaced meet(Ask ask, long upload) {
         Ask.Opening opening = ask.openings.stream()
                 .filter(open -> open.upload() == upload)
                 .findFirst()
                 .orElseThrow();
-        Ledger.Verdict verdict = ask.ledger.judge(ask, opening.base(), opening.overwrite(), ask.ledger.lastStep());
+        Ledger.Verdict verdict = ask.ledger.judge(ask, opening, ask.ledger.lastStep());
         assertThat(ask.isDryRun()).as("a dry run commits").isFalse();
         assertThat(verdict.must())
                 .as("what stands against the commit of %s", ask)
                 .isEmpty();
-        return verdict.meeting();
+        return verdict.replaced();
     }
 
     /** Reads each file whole and lays the layers over each other, so that it shares no merging with the engine. */

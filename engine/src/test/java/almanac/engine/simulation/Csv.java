@@ -17,8 +17,17 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** A file to upload. Its rows are by column name in lower case. If it is {@code ragged}, its last line is too long. */
-record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) {
+/**
+ * A file to upload. Its rows are by column name in lower case.
+ *
+ * @param ragged whether its last line is too long
+ * @param unended whether that line lacks its line break
+ */
+record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, boolean unended) {
+    Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) {
+        this(header, rows, ragged, false);
+    }
+
     String text() {
         StringBuilder text = new StringBuilder(String.join(",", header)).append('\n');
         for (Map<String, String> row : rows) {
@@ -27,7 +36,8 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) 
                             .collect(Collectors.joining(",")))
                     .append('\n');
         }
-        return text + (ragged ? "x,".repeat(header.size()) + "x\n" : "");
+        text.append(ragged ? "x,".repeat(header.size()) + "x\n" : "");
+        return text.substring(0, text.length() - (unended ? 1 : 0));
     }
 
     /** The table that the parts hold. Throws their refusal if they have one. */
@@ -51,7 +61,11 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) 
         if (rows.isEmpty() && !options.allowEmpty()) {
             throw ErrorCode.EMPTY_UPLOAD.because("");
         }
-        return Model.of(key, columns, rows);
+        Long expected = options.rule() == null ? null : options.rule().expectRows();
+        if (expected != null && expected != rows.size()) {
+            throw ErrorCode.ROW_COUNT_MISMATCH.because("");
+        }
+        return new Model(0, key, columns, rows, rows, parts.stream().noneMatch(Csv::unended), Map.of(), 0);
     }
 
     /** The text in a few pieces, with a pause before each. If it is {@code cut}, the connection breaks on the way. */

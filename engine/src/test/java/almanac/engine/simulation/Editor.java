@@ -27,7 +27,7 @@ final class Editor {
         } else if (dice.chance(0.006)) {
             Ask ask = work.auditor.ask(ledger, new Intent.Drop());
             send("drop", ask, engine -> engine.tables().drop(ask.table(), ask.caller));
-        } else if (dice.chance(0.015)) {
+        } else if (dice.chance(0.03)) {
             configure(ledger);
         } else {
             edit(ledger);
@@ -44,11 +44,14 @@ final class Editor {
     private void configure(Ledger ledger) {
         int copies = dice.oneOf(1, 2, 3, 3, 5);
         boolean overwrite = dice.chance(0.2);
+        // No story lasts an hour, so that no agreement's age is in doubt.
+        EditPolicy policy =
+                new EditPolicy(work.anyOnClash(), dice.oneOf(null, 0.0, 0.0, 1.5), dice.oneOf(null, null, false, true));
         Caller caller = new Caller("admin", work.uniqueKey());
         work.client.once(
                 "configure",
                 work.cluster.machines,
-                engine -> engine.tables().configure(ledger.name, caller, copies, overwrite, EditPolicy.UNSET),
+                engine -> engine.tables().configure(ledger.name, caller, copies, overwrite, policy),
                 work.readers.notFoundOnlyIfAbsent(ledger));
     }
 
@@ -77,11 +80,13 @@ final class Editor {
         Model table = ledger.now();
         String key = work.anyKey();
         Map<String, String> row = table.rows().get(key);
-        Edit.Op op = dice.oneOf(Edit.Op.PUT, Edit.Op.PATCH, Edit.Op.PATCH, Edit.Op.DELETE);
+        Edit.Op op = dice.chance(0.07)
+                ? Edit.Op.CLEAR
+                : dice.oneOf(Edit.Op.PUT, Edit.Op.PATCH, Edit.Op.PATCH, Edit.Op.DELETE);
         op = op == Edit.Op.PATCH && row == null && !(isFirst && dice.chance(0.2)) ? Edit.Op.PUT : op;
         Map<String, String> cells = new TreeMap<>();
         for (String column : dice.chance(0.01) ? Workload.COLUMNS : table.columns()) {
-            if (op != Edit.Op.DELETE && dice.chance(op == Edit.Op.PUT ? 0.7 : 0.4)) {
+            if ((op == Edit.Op.PUT || op == Edit.Op.PATCH) && dice.chance(op == Edit.Op.PUT ? 0.7 : 0.4)) {
                 cells.put(column, work.anyValue());
             }
         }

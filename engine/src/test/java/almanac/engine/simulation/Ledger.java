@@ -3,13 +3,17 @@ package almanac.engine.simulation;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Placement;
 import almanac.engine.commit.Edit;
 import almanac.engine.upload.UploadOptions;
 import almanac.format.Commit;
 import almanac.format.Schema;
+import almanac.reference.Edited;
+import almanac.reference.Incoming;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,26 +26,31 @@ final class Ledger {
      * The table after one request. Edits that share a version have a step each.
      *
      * @param sinceMillis the moment from which the age of this step counts
-     * @param meeting null unless it is an upload or a restore
+     * @param replaced null unless it is an upload or a restore
      */
-    record Step(Model table, Commit.Kind kind, List<Edit> edits, Meeting meeting, long atMillis, long sinceMillis) {}
+    record Step(
+            Model table,
+            Commit.Kind kind,
+            List<Edit> edits,
+            Replaced replaced,
+            Map<String, String> renames,
+            long atMillis,
+            long sinceMillis) {}
 
     /** Why an upload can't commit, and what else it might be told. */
-    record Verdict(Set<ErrorCode> must, Set<ErrorCode> may, Meeting meeting) {}
+    record Verdict(Set<ErrorCode> must, Set<ErrorCode> may, Replaced replaced) {}
 
     final TableName name;
 
-    /** What the table's default for {@code overwrite_edits} is, and the last moment at which it was the other. */
-    boolean overwrites;
-
-    long overwritesSinceMillis = -1;
+    /** As the pointer store has them. */
+    Placement settings = Placement.DEFAULT;
 
     /** The last version at which the columns, their order or their spelling changed. */
     long columnsChangedAt;
 
     private final Cluster cluster;
     private final List<Step> steps =
-            new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, 0, 0)));
+            new ArrayList<>(List.of(new Step(Model.NONE, Commit.Kind.DROP, List.of(), null, Map.of(), 0, 0)));
     private final List<Integer> lastStepOfVersion = new ArrayList<>(List.of(0));
 
     /** The versions that ended a base. */
@@ -119,12 +128,18 @@ final class Ledger {
         return after < now().version() && isOlderThanHistory(stepOf(after + 1).sinceMillis());
     }
 
+    /** Whether it is a deletion that the table is free to forget by now. */
+    boolean mayBeForgotten(Edited edited) {
+        return edited.isForgettable() && changesMayHaveExpired(edited.editedAt() - 1);
+    }
+
     boolean isOlderThanHistory(long sinceMillis) {
         return cluster.world.nowMillis() - sinceMillis >= cluster.settings.historyMillis();
     }
 
     /** What the documented rules say of an upload or a restore that meets the table at a step. */
-    Verdict judge(Ask ask, long base, boolean overwrite, int step) {
+    Verdict judge(Ask ask, Ask.Opening opening, int step) {
+        long base = opening.base();
         Model table = steps.get(step).table();
         UploadOptions options = ask.options();
         Verdict verdict = new Verdict(EnumSet.noneOf(ErrorCode.class), EnumSet.noneOf(ErrorCode.class), null);
@@ -143,6 +158,11 @@ final class Ledger {
                 || (ask.intent instanceof Intent.Restore restore && mayHaveExpired(restore.version()))) {
             verdict.may().add(ErrorCode.VERSION_EXPIRED);
         }
+        try {
+            table = table.renamed(renames(ask, base, table));
+        } catch (AlmanacException e) {
+            verdict.must().add(e.code());
+        }
         judgeColumns(ask, base, table, verdict);
         Model incoming;
         try {
@@ -151,14 +171,36 @@ final class Ledger {
             verdict.must().add(e.code());
             return verdict;
         }
-        if (!verdict.must().isEmpty()) {
-            return verdict;
+        if (!options.allowEmpty()
+                && !opening.policy().allowsShrink()
+                && incoming.size().isTooSmallAfter(table.size())) {
+            verdict.must().add(ErrorCode.TOO_FEW_ROWS);
         }
-        Meeting meeting = new Meeting(at(base), editsBetween(base, step), table, incoming, overwrite);
-        if (meeting.mayConflict) {
-            (meeting.mustConflict ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
+        Replaced replaced = new Replaced(table, incoming, base, way(ask, opening, incoming), this::mayBeForgotten);
+        if (replaced.remembering.mayConflict()) {
+            (replaced.forgetting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
-        return new Verdict(verdict.must(), verdict.may(), meeting);
+        return new Verdict(verdict.must(), verdict.may(), replaced);
+    }
+
+    /** An undo gives columns their old names back. */
+    private Map<String, String> renames(Ask ask, long base, Model table) {
+        if (ask.intent instanceof Intent.Restore restore && restore.isUndo() && table.replacedAt() == base) {
+            return stepOf(base).renames().entrySet().stream()
+                    .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
+        }
+        return ask.renames();
+    }
+
+    private Incoming.Way way(Ask ask, Ask.Opening opening, Model incoming) {
+        if (ask.intent instanceof Intent.Restore) {
+            return new Incoming.Restore(incoming.edited());
+        }
+        String onClash = opening.policy().effectiveOnClash().name().toLowerCase(Locale.ROOT);
+        return new Incoming.Upload(
+                Incoming.Earlier.of(opening.overwrite(), ask.options().base() != null, onClash),
+                cluster.world.nowMillis(),
+                (long) (opening.policy().effectiveSettleHours() * Scene.HOUR_MILLIS));
     }
 
     private void judgeColumns(Ask ask, long base, Model table, Verdict verdict) {

@@ -5,18 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.ErrorCode;
 import almanac.engine.commit.Edit;
 import almanac.format.Schema;
+import almanac.reference.Edited;
+import almanac.reference.FileSize;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A table at one moment, as plain maps. Column names are in lower case, and rows leave out the key column.
  *
  * @param key null if there is no table
  * @param file the rows of the previous file
- * @param edited the keys that count as edited
+ * @param endsLines whether each part of that file ended with a line break
  * @param replacedAt the last upload, restore or drop
  */
 record Model(
@@ -25,16 +28,24 @@ record Model(
         Set<String> columns,
         Map<String, Map<String, String>> rows,
         Map<String, Map<String, String>> file,
-        Map<String, Mark> edited,
+        boolean endsLines,
+        Map<String, Edited> edited,
         long replacedAt) {
-    static final Model NONE = new Model(0, null, Set.of(), Map.of(), Map.of(), Map.of(), 0);
-
-    /** @param written the cells that hold what an edit wrote: true unless a put merely left them empty */
-    record Mark(long version, Map<String, Boolean> written) {}
+    static final Model NONE = new Model(0, null, Set.of(), Map.of(), Map.of(), true, Map.of(), 0);
 
     /** A table that holds a file and nothing else. */
     static Model of(String key, Set<String> columns, Map<String, Map<String, String>> rows) {
-        return new Model(0, key, columns, rows, rows, Map.of(), 0);
+        return new Model(0, key, columns, rows, rows, true, Map.of(), 0);
+    }
+
+    /** A row by column name in lower case. */
+    static Map<String, String> fold(Map<String, String> named) {
+        if (named == null) {
+            return null;
+        }
+        Map<String, String> row = new TreeMap<>();
+        named.forEach((column, value) -> row.put(Schema.fold(column), value));
+        return row;
     }
 
     static Map<String, String> project(Map<String, String> row, Set<String> columns) {
@@ -50,16 +61,49 @@ record Model(
         return key != null;
     }
 
+    FileSize size() {
+        return new FileSize(file.size(), endsLines);
+    }
+
+    Map<String, String> withKey(String rowKey, Map<String, String> cells) {
+        Map<String, String> row = fold(cells);
+        if (row != null) {
+            row.put(key, rowKey);
+        }
+        return row;
+    }
+
+    /** Throws the refusal if a column isn't there, or if two would have one name. The file keeps the old names. */
+    Model renamed(Map<String, String> names) {
+        if (names.isEmpty()) {
+            return this;
+        }
+        if (!names.keySet().stream().allMatch(name -> name.equals(key) || columns.contains(name))) {
+            throw ErrorCode.UNKNOWN_COLUMN.because("");
+        }
+        String nextKey = names.getOrDefault(key, key);
+        Set<String> nextColumns = new TreeSet<>();
+        columns.forEach(column -> nextColumns.add(names.getOrDefault(column, column)));
+        if (nextColumns.size() < columns.size() || nextColumns.contains(nextKey)) {
+            throw ErrorCode.INVALID_REQUEST.because("");
+        }
+        Map<String, Map<String, String>> nextRows = new TreeMap<>(rows);
+        nextRows.replaceAll((_, row) -> Edited.not(row).renamed(names).row());
+        Map<String, Edited> nextEdited = new TreeMap<>(edited);
+        nextEdited.replaceAll((_, held) -> held.renamed(names));
+        return new Model(version, nextKey, nextColumns, nextRows, file, endsLines, nextEdited, replacedAt);
+    }
+
     boolean hasShapeOf(Model other) {
         return Objects.equals(key, other.key) && columns.equals(other.columns);
     }
 
     Model create(Model shape) {
-        return new Model(version + 1, shape.key, shape.columns, Map.of(), Map.of(), Map.of(), replacedAt);
+        return new Model(version + 1, shape.key, shape.columns, Map.of(), Map.of(), true, Map.of(), replacedAt);
     }
 
     Model drop() {
-        return new Model(version + 1, null, Set.of(), Map.of(), Map.of(), Map.of(), version + 1);
+        return new Model(version + 1, null, Set.of(), Map.of(), Map.of(), true, Map.of(), version + 1);
     }
 
     /** The table after a batch of edits. Throws the batch's refusal if it has one. */
@@ -68,30 +112,22 @@ record Model(
             throw ErrorCode.TABLE_NOT_FOUND.because("");
         }
         Map<String, Map<String, String>> next = new TreeMap<>(rows);
-        Map<String, Mark> marks = new TreeMap<>(edited);
+        Map<String, Edited> nextEdited = new TreeMap<>(edited);
         for (Batch.Step step : steps) {
             Edit edit = step.edit();
-            Map<String, String> row = next.get(edit.key());
-            check(step, row);
-            Map<String, Boolean> written = new TreeMap<>();
-            switch (edit.op()) {
-                case CLEAR -> throw new IllegalArgumentException("this model holds no edits to clear");
-                case DELETE -> next.remove(edit.key());
-                case PUT -> {
-                    next.put(edit.key(), project(edit.row(), columns));
-                    next.get(edit.key()).forEach((column, value) -> written.put(column, !value.isEmpty()));
-                }
-                case PATCH -> {
-                    next.put(edit.key(), new TreeMap<>(row));
-                    next.get(edit.key()).putAll(edit.row());
-                    written.putAll(marks.getOrDefault(edit.key(), new Mark(0, Map.of()))
-                            .written());
-                    edit.row().keySet().forEach(column -> written.put(column, true));
-                }
-            }
-            marks.put(edit.key(), new Mark(atVersion, written));
+            check(step, next.get(edit.key()));
+            Map<String, String> fileRow = file.get(edit.key());
+            Edited before = nextEdited.getOrDefault(edit.key(), Edited.not(fileRow));
+            Edited after = switch (edit.op()) {
+                case PUT -> before.put(atVersion, project(edit.row(), columns), fileRow);
+                case PATCH -> before.patch(atVersion, edit.row(), fileRow);
+                case DELETE -> before.delete(atVersion, fileRow);
+                case CLEAR -> before.clear(atVersion, fileRow);
+            };
+            nextEdited.put(edit.key(), after);
+            next.compute(edit.key(), (_, _) -> after.row());
         }
-        return new Model(atVersion, key, columns, next, file, marks, replacedAt);
+        return new Model(atVersion, key, columns, next, file, endsLines, nextEdited, replacedAt);
     }
 
     /** Fails unless the engine's columns are these. */

@@ -13,13 +13,13 @@ import almanac.engine.serve.Lookups;
 import almanac.format.Cells;
 import almanac.format.Keys;
 import almanac.format.Schema;
+import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -56,13 +56,14 @@ final class Readers {
 
     void step() {
         Ledger ledger = work.anyTable();
-        CompletableFuture<?> reply = switch (dice.below(12)) {
+        CompletableFuture<?> reply = switch (dice.below(13)) {
             case 0 -> describe(ledger);
             case 1 -> commits(ledger);
             case 2 -> changes(ledger);
             case 3 -> pages(ledger);
             case 4 -> export(ledger);
             case 5 -> inspect(ledger);
+            case 6 -> heldEdits(ledger);
             default -> lookup(ledger);
         };
         cluster.outside.awaitDone(reply, 1000);
@@ -187,6 +188,18 @@ final class Readers {
         });
     }
 
+    private CompletableFuture<?> heldEdits(Ledger ledger) {
+        int firstStep = ledger.lastStep();
+        boolean onlyClashes = dice.chance(0.3);
+        int limit = 3 + dice.below(40);
+        return read(
+                "held edits",
+                ledger,
+                ledger.now().version(),
+                engine -> HeldEdits.read(engine, ledger.name, onlyClashes, limit),
+                listed -> HeldEdits.check(ledger, firstStep, onlyClashes, listed));
+    }
+
     private CompletableFuture<?> commits(Ledger ledger) {
         long latest = ledger.now().version();
         int limit = (int) dice.spread(40);
@@ -231,11 +244,38 @@ final class Readers {
                     }
                     assertThat(page.changes()).isSortedAccordingTo(Comparator.comparingLong(Reads.Change::version));
                     assertThat(page.changes().stream()
-                                    .map(change -> change.version() + " " + change.key() + " " + fold(change.row()))
+                                    .map(change ->
+                                            change.version() + " " + change.key() + " " + wholeRow(ledger, change))
                                     .sorted()
                                     .toList())
                             .isEqualTo(expected.stream().sorted().toList());
                 }));
+    }
+
+    /** A change whose file has expired may leave out what lay in that. */
+    private static Map<String, String> wholeRow(Ledger ledger, Reads.Change change) {
+        Map<String, String> shown = Model.fold(change.row());
+        if (!change.partial()) {
+            return shown;
+        }
+        assertThat(ledger.mayHaveExpired(change.version()))
+                .as("the rows of %s have expired", change)
+                .isTrue();
+        Model table = ledger.at(change.version());
+        Map<String, String> whole = withKey(table, change.key());
+        if (shown == null) {
+            assertThat(table.edited().get(change.key()).isHeld())
+                    .as("%s holds a place", change)
+                    .isFalse();
+        } else {
+            assertThat(whole).containsAllEntriesOf(shown);
+            Edited edited = table.edited().get(change.key());
+            assertThat(edited.columns())
+                    .as("the cells of %s", change)
+                    .allMatch(column -> shown.containsKey(column)
+                            || edited.places().get(column).version() < change.version());
+        }
+        return whole;
     }
 
     private CompletableFuture<?> pages(Ledger ledger) {
@@ -285,7 +325,7 @@ final class Readers {
         table.checkSchema(all.schema());
         assertThat(all.version()).isGreaterThanOrEqualTo(atLeast);
         assertThat(all.rows().stream()
-                        .map(Readers::fold)
+                        .map(Model::fold)
                         .sorted(Comparator.comparing(row -> row.get(table.key())))
                         .toList())
                 .as("%s at version %d", ledger.name, all.version())
@@ -295,19 +335,6 @@ final class Readers {
     }
 
     private static Map<String, String> withKey(Model table, String key) {
-        Map<String, String> row = fold(table.rows().get(key));
-        if (row != null) {
-            row.put(table.key(), key);
-        }
-        return row;
-    }
-
-    private static Map<String, String> fold(Map<String, String> named) {
-        if (named == null) {
-            return null;
-        }
-        Map<String, String> row = new TreeMap<>();
-        named.forEach((column, value) -> row.put(Schema.fold(column), value));
-        return row;
+        return table.withKey(key, table.rows().get(key));
     }
 }

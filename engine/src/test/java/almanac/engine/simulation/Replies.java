@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.upload.Preview;
 import almanac.engine.upload.UploadResult;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,8 +15,8 @@ import java.util.stream.Stream;
 /** Checks what writers are told: a version must be their own, and a refusal must have been true at some moment. */
 final class Replies {
     /** These leave the key free, so that the client can send a mended file. */
-    private static final Set<ErrorCode> FAULTS_OF_THE_FILE =
-            EnumSet.of(ErrorCode.INVALID_CSV, ErrorCode.DUPLICATE_KEY, ErrorCode.EMPTY_UPLOAD);
+    private static final Set<ErrorCode> FAULTS_OF_THE_FILE = EnumSet.of(
+            ErrorCode.INVALID_CSV, ErrorCode.DUPLICATE_KEY, ErrorCode.EMPTY_UPLOAD, ErrorCode.ROW_COUNT_MISMATCH);
 
     private final Auditor auditor;
 
@@ -42,32 +40,18 @@ final class Replies {
                 .filter(open -> open.upload() == result.upload())
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("the result of another upload went to " + ask));
-        Model before = ledger.at(ask.isDryRun() ? result.version() : result.version() - 1);
-        Meeting meeting = ask.isDryRun()
-                ? preview(ask, opening, before, result.preview())
-                : ledger.stepOf(result.version()).meeting();
-        if (!ask.isDryRun()) {
+        assertThat(result.base()).as("the base of %s", ask).isEqualTo(opening.base());
+        if (ask.isDryRun()) {
+            Ledger.Verdict verdict = ledger.judge(ask, opening, ledger.lastStepOf(result.version()));
+            assertThat(verdict.must())
+                    .as("what stands against the dry run %s", ask)
+                    .isEmpty();
+            verdict.replaced().check(result);
+            verdict.replaced().check(result.preview());
+        } else {
             assertThat(ask.commits).as("the versions of %s", ask).contains(result.version());
+            ledger.stepOf(result.version()).replaced().check(result);
         }
-        assertThat(List.of(
-                        result.base(),
-                        result.created(),
-                        result.rows(),
-                        result.edits().rebased(),
-                        result.edits().kept()))
-                .as("base, created, rows, rebased and kept of %s", ask)
-                .isEqualTo(List.of(
-                        opening.base(),
-                        !before.exists(),
-                        (long) meeting.result.file().size(),
-                        meeting.rebased,
-                        meeting.kept));
-        long forgotten = meeting.forgettable.stream()
-                .filter(version -> ledger.mayHaveExpired(version - 1))
-                .count();
-        assertThat(result.edits().overwritten())
-                .as("overwritten by %s", ask)
-                .isBetween(meeting.overwritten - forgotten, meeting.overwritten);
     }
 
     /** A refusal that is the outcome of the request's key. */
@@ -117,11 +101,11 @@ final class Replies {
             List<Ask.Opening> openings = new ArrayList<>(ask.openings);
             if (openings.isEmpty()) {
                 long version = ledger.since(step).findFirst().orElseThrow().version();
-                openings.add(new Ask.Opening(
-                        0, Objects.requireNonNullElse(ask.options().base(), version), true));
+                openings.add(
+                        ask.opening(0, Objects.requireNonNullElse(ask.options().base(), version), ledger.settings));
             }
             for (Ask.Opening opening : openings) {
-                Ledger.Verdict verdict = ledger.judge(ask, opening.base(), opening.overwrite(), step);
+                Ledger.Verdict verdict = ledger.judge(ask, opening, step);
                 boolean beforeItOpened =
                         ask.options().base() == null && verdict.must().contains(ErrorCode.INVALID_BASE);
                 if (!beforeItOpened
@@ -131,23 +115,6 @@ final class Replies {
             }
         }
         return false;
-    }
-
-    private static Meeting preview(Ask ask, Ask.Opening opening, Model before, Preview preview) {
-        Ledger.Verdict verdict =
-                ask.ledger.judge(ask, opening.base(), opening.overwrite(), ask.ledger.lastStepOf(before.version()));
-        assertThat(verdict.must()).as("what stands against the dry run %s", ask).isEmpty();
-        Map<String, Map<String, String>> was = before.rows();
-        Map<String, Map<String, String>> after = verdict.meeting().result.rows();
-        long added =
-                after.keySet().stream().filter(key -> !was.containsKey(key)).count();
-        long changed = after.keySet().stream()
-                .filter(key -> was.containsKey(key) && !was.get(key).equals(after.get(key)))
-                .count();
-        assertThat(List.of(preview.added(), preview.changed(), preview.removed()))
-                .as("added, changed and removed of %s", ask)
-                .isEqualTo(List.of(added, changed, was.size() + added - after.size()));
-        return verdict.meeting();
     }
 
     private static boolean hasEtagOfOtherColumns(Ledger ledger, Batch batch) {

@@ -17,6 +17,7 @@ import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter;
 import almanac.engine.serve.Answer;
 import almanac.engine.upload.PartUploads;
+import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Keys;
@@ -25,6 +26,7 @@ import almanac.format.Snapshot;
 import almanac.format.Terms;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -312,6 +314,12 @@ final class Scene {
                 null,
                 null,
                 null,
-                null);
+                new RuleOptions(
+                        given.containsKey("on_clash")
+                                ? Terms.OnClash.valueOf(given.get("on_clash").toUpperCase(Locale.ROOT))
+                                : null,
+                        given.containsKey("allow_shrink") ? Boolean.TRUE : null,
+                        null,
+                        given.containsKey("rename") ? List.of(given.get("rename")) : null));
     }
 }

@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,8 @@ class SimulationTest {
         String seeds = System.getProperty("simulation.seeds", DEFAULT_SEEDS);
         List<Long> ends = Stream.of(seeds.split("-")).map(Long::valueOf).toList();
         Map<String, Integer> tally = new TreeMap<>();
-        LongStream.rangeClosed(ends.getFirst(), ends.getLast()).forEach(seed -> Simulation.run(seed, tally));
+        assertAll(LongStream.rangeClosed(ends.getFirst(), ends.getLast())
+                .mapToObj(seed -> () -> Simulation.run(seed, tally)));
         if (seeds.equals(DEFAULT_SEEDS)) {
             assertThat(tally)
                     .as("what the clients met")

@@ -45,7 +45,7 @@ final class Uploader {
             restore(ledger);
             return;
         }
-        Intent.Replace replace = work.anyUpload(ledger.now());
+        Intent.Replace replace = work.anyUpload(ledger);
         Ask ask = work.auditor.ask(ledger, replace);
         UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
         if (result != null && dice.chance(0.5)) {

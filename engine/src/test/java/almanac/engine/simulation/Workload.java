@@ -2,7 +2,10 @@ package almanac.engine.simulation;
 
 import almanac.engine.TableName;
 import almanac.engine.port.RowSorter;
+import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
+import almanac.format.Terms;
+import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
@@ -39,7 +43,7 @@ final class Workload {
         replies = new Replies(auditor);
         client = new Client(cluster, tally);
         readers = new Readers(this);
-        keys = dice.oneOf(4, 20, 80);
+        keys = dice.oneOf(4, 4, 20, 20, 80, 160);
         tables = IntStream.range(0, dice.oneOf(1, 2, 3))
                 .mapToObj(index -> auditor.ledger(new TableName("acme", "t" + index)))
                 .toList();
@@ -100,15 +104,28 @@ final class Workload {
         return header;
     }
 
-    /** A file that is mostly like the previous one, as a nightly file is. */
-    Intent.Replace anyUpload(Model table) {
-        Model shape = shapeFor(table);
+    Terms.OnClash anyOnClash() {
+        return dice.chance(0.6) ? null : dice.oneOf(Terms.OnClash.values());
+    }
+
+    /** A file that is mostly like the previous one, as a nightly file is, or like an export, or like an older file. */
+    Intent.Replace anyUpload(Ledger ledger) {
+        Model table = ledger.now();
+        Map<String, Map<String, String>> source = dice.oneOf(
+                table.file(),
+                table.file(),
+                table.rows(),
+                ledger.at(Math.max(0, table.replacedAt() - 1)).file());
+        Map<String, String> renames = anyRenames(table);
+        Model shape = shapeFor(table.renamed(renames));
         double change = dice.oneOf(0.0, 0.1, 0.5);
         double size = dice.chance(0.05) ? 0 : 0.7;
+        int span = dice.chance(0.1) ? dice.below(keys) + 1 : keys;
         List<Map<String, String>> rows = new ArrayList<>();
-        for (int index = 0; index < keys && size > 0; index++) {
-            Map<String, String> old = table.file().get(key(index));
-            if (table.file().isEmpty() || dice.chance(change) ? dice.chance(size) : old != null) {
+        for (int index = 0; index < span && size > 0; index++) {
+            Map<String, String> old =
+                    Edited.not(source.get(key(index))).renamed(renames).row();
+            if (source.isEmpty() || dice.chance(change) ? dice.chance(size) : old != null) {
                 rows.add(row(shape, key(index), old, change));
             }
         }
@@ -125,17 +142,43 @@ final class Workload {
                 dice.chance(0.12),
                 dice.chance(0.9),
                 dice.oneOf(RowSorter.Duplicates.values()),
-                dice.chance(0.5),
+                dice.chance(0.3),
                 dice.chance(0.7),
                 null,
                 null,
                 null,
-                null);
+                anyRule(rows, renames));
         List<String> header = namesKey ? dice.shuffled(headerFor(shape)) : headerFor(shape);
         return new Intent.Replace(
                 options,
                 shape.key(),
-                new ArrayList<>(List.of(new Csv(header, dice.shuffled(rows), dice.chance(0.03)))));
+                new ArrayList<>(List.of(new Csv(header, dice.shuffled(rows), dice.chance(0.03), dice.chance(0.15)))));
+    }
+
+    /** Seldom any. Two columns may swap their names. */
+    private Map<String, String> anyRenames(Model table) {
+        if (!table.exists() || dice.chance(0.88)) {
+            return Map.of();
+        }
+        if (table.columns().isEmpty() || dice.chance(0.2)) {
+            return Map.of(table.key(), table.key().equals("id") ? "sku" : "id");
+        }
+        String from = dice.among(List.copyOf(table.columns()));
+        String to = dice.among(
+                COLUMNS.stream().filter(column -> !column.equals(from)).toList());
+        return new TreeMap<>(table.columns().contains(to) ? Map.of(from, to, to, from) : Map.of(from, to));
+    }
+
+    private RuleOptions anyRule(List<Map<String, String>> rows, Map<String, String> renames) {
+        return new RuleOptions(
+                anyOnClash(),
+                dice.oneOf(null, null, null, false, true),
+                dice.chance(0.1) ? Long.valueOf(rows.size()) : null,
+                renames.isEmpty()
+                        ? null
+                        : renames.entrySet().stream()
+                                .map(name -> name.getKey() + ":" + name.getValue())
+                                .toList());
     }
 
     Intent.Replace withAnotherRow(Intent.Replace replace) {
@@ -157,7 +200,8 @@ final class Workload {
             parts.add(new Csv(
                     header,
                     file.rows().subList(size * part / count, size * (part + 1) / count),
-                    file.ragged() && part == 0));
+                    file.ragged() && part == 0,
+                    file.unended() && part == 0));
         }
         return parts;
     }

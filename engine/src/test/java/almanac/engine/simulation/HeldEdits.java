@@ -1,0 +1,70 @@
+package almanac.engine.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Engine;
+import almanac.engine.Page;
+import almanac.engine.TableName;
+import almanac.engine.history.Reads;
+import almanac.format.Schema;
+import almanac.reference.Edited;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Reads a table's held edits, and compares them with the model's. */
+final class HeldEdits {
+    private HeldEdits() {}
+
+    static List<Reads.HeldEdit> read(Engine engine, TableName table, boolean onlyClashes, int limit) {
+        List<Reads.HeldEdit> all = new ArrayList<>();
+        String cursor = null;
+        do {
+            Page<Reads.HeldEdit> page = engine.reads().heldEdits(table, onlyClashes, cursor, limit);
+            all.addAll(page.items());
+            cursor = page.next();
+        } while (cursor != null);
+        return all;
+    }
+
+    /** The listing names no version, so it may be of any since the step at which it was asked for. */
+    static void check(Ledger ledger, int firstStep, boolean onlyClashes, List<Reads.HeldEdit> listed) {
+        List<List<String>> differences = ledger.since(firstStep)
+                .map(table -> differences(ledger, table, onlyClashes, listed))
+                .toList();
+        assertThat(Collections.min(differences, Comparator.comparingInt(List::size)))
+                .as("what is wrong with the held edits of %s", ledger.name)
+                .isEmpty();
+    }
+
+    private static List<String> differences(
+            Ledger ledger, Model table, boolean onlyClashes, List<Reads.HeldEdit> listed) {
+        Map<String, Edited> missing = new TreeMap<>(table.edited());
+        missing.values().removeIf(edited -> !edited.isHeld() || (onlyClashes && !edited.clashes()));
+        List<String> differences = new ArrayList<>();
+        for (Reads.HeldEdit edit : listed) {
+            Edited expected = missing.remove(edit.key());
+            if (expected == null || !matches(table, edit, expected)) {
+                differences.add(edit + " for " + table.edited().get(edit.key()) + " at version " + table.version());
+            }
+        }
+        missing.values().removeIf(ledger::mayBeForgotten);
+        missing.forEach(
+                (key, edited) -> differences.add("no " + key + " for " + edited + " at version " + table.version()));
+        return differences;
+    }
+
+    private static boolean matches(Model table, Reads.HeldEdit edit, Edited expected) {
+        return Objects.equals(Model.fold(edit.row()), table.withKey(edit.key(), expected.row()))
+                && Objects.equals(
+                        Model.fold(edit.fileRow()),
+                        table.withKey(edit.key(), table.file().get(edit.key())))
+                && edit.columns().stream().map(Schema::fold).sorted().toList().equals(List.copyOf(expected.columns()))
+                && edit.clash() == expected.clashes()
+                && edit.version() == expected.editedAt();
+    }
+}
