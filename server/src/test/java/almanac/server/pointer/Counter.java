@@ -2,6 +2,7 @@ package almanac.server.pointer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.catalog.Identity;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.SwapResult;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Clients that race to raise one counter by read and swap, and check that its history is linearizable: no value is won
  * twice, and no read returns less than was acknowledged or read before it began. Nothing else may write to the group,
- * so the counter must also equal its generation.
+ * so the revision must also equal the counter plus the cold starts, each of which takes one.
  */
 final class Counter implements AutoCloseable {
     private final PointerGroup group;
@@ -58,25 +59,40 @@ final class Counter implements AutoCloseable {
     private void increment(PointerGroup.Mirror mirror) {
         long floor = highestSeen.get();
         long barrier = group.store.barrier().join();
-        assertThat(barrier).as("a barrier's revision").isGreaterThanOrEqualTo(floor);
         mirror.catchUp(barrier);
+        assertThat(incrementsUpTo(barrier, mirror)).as("a barrier's revision").isGreaterThanOrEqualTo(floor);
         Change read = mirror.entries.get("counter");
         long value = read == null ? 0 : Long.parseLong(new String(read.value(), StandardCharsets.UTF_8));
-        assertThat(value).as("the counter").isGreaterThanOrEqualTo(floor).isEqualTo(mirror.revision);
+        assertThat(value)
+                .as("the counter")
+                .isGreaterThanOrEqualTo(floor)
+                .isEqualTo(incrementsUpTo(mirror.revision, mirror));
         highestSeen.accumulateAndGet(value, Math::max);
 
         SwapResult result = group.store
-                .swap(List.of(PointerGroup.swap("counter", value, Long.toString(value + 1))))
+                .swap(List.of(
+                        PointerGroup.swap("counter", read == null ? 0 : read.generation(), Long.toString(value + 1))))
                 .join()
                 .getFirst();
         if (result instanceof SwapResult.Applied(long revision)) {
-            assertThat(revision).isEqualTo(value + 1);
-            assertThat(won.add(revision)).as("%d is won once", revision).isTrue();
-            highestSeen.accumulateAndGet(revision, Math::max);
+            assertThat(won.add(value + 1)).as("%d is won once", value + 1).isTrue();
+            highestSeen.accumulateAndGet(value + 1, Math::max);
             acknowledged.incrementAndGet();
+            assertThat(incrementsUpTo(revision, mirror)).isEqualTo(value + 1);
         } else if (result instanceof SwapResult.Conflict(long revision)) {
-            assertThat(revision).as("a conflict's revision").isGreaterThan(value);
+            assertThat(incrementsUpTo(revision, mirror))
+                    .as("a conflict's revision")
+                    .isGreaterThan(value);
         }
+    }
+
+    private static long incrementsUpTo(long revision, PointerGroup.Mirror mirror) {
+        PointerGroup.await("the mirror catches up", () -> mirror.catchUp(revision));
+        Change record = mirror.entries.get(Identity.FAMILY.key(""));
+        return revision
+                - Identity.FAMILY.decoder().apply(record.value()).eras().stream()
+                        .filter(era -> era.after() < revision)
+                        .count();
     }
 
     @Override

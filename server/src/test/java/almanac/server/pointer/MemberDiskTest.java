@@ -34,21 +34,21 @@ class MemberDiskTest {
 
             Path halfInstalled = Files.createDirectory(group.folder(0).resolve("pointer/run-99"));
             Files.writeString(halfInstalled.resolve("snapshot.new"), "cut short");
-            assertThat(revision(disk)).contains(2L);
+            assertThat(swaps(disk)).contains(2L);
 
             Files.writeString(
                     log, Files.readString(log, ISO_8859_1).replace("second value", "second walue"), ISO_8859_1);
-            assertThat(revision(disk)).contains(1L);
+            assertThat(swaps(disk)).contains(1L);
 
             Path closed = Files.move(log, log.resolveSibling("log_2-4"));
-            assertThat(revision(disk)).isEmpty();
+            assertThat(swaps(disk)).isEmpty();
 
             Files.delete(closed);
-            assertThat(revision(disk)).contains(0L);
+            assertThat(swaps(disk)).contains(0L);
             byte[] bytes = Files.readAllBytes(snapshot);
             bytes[bytes.length / 2] ^= 1;
             Files.write(snapshot, bytes);
-            assertThat(revision(disk)).isEmpty();
+            assertThat(swaps(disk)).isEmpty();
         }
     }
 
@@ -104,13 +104,14 @@ class MemberDiskTest {
             disk.install(start, disk.entriesAfter(new Promises(applied, end.term(), end.index())));
 
             assertThat(disk.load().orElseThrow().position()).isEqualTo(end);
-            assertThat(revision(disk)).contains(1L);
+            assertThat(swaps(disk)).contains(1L);
             assertThatThrownBy(() -> disk.entriesAfter(new Promises(applied, end.term(), end.index() + 1)))
                     .hasMessageContaining("lacks entry");
         }
     }
 
-    private static Optional<Long> revision(MemberDisk disk) throws IOException {
-        return disk.load().map(image -> image.map().revision());
+    /** The first cold start took a revision too. */
+    private static Optional<Long> swaps(MemberDisk disk) throws IOException {
+        return disk.load().map(image -> image.map().revision() - 1);
     }
 }

@@ -3,6 +3,7 @@ package almanac.server.pointer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Role;
+import almanac.engine.catalog.Identity;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;
@@ -171,12 +172,13 @@ final class PointerGroup implements AutoCloseable {
         await("a swap applies", () -> store.swap(List.of(swap)).join().getFirst() instanceof SwapResult.Applied);
     }
 
-    /** The whole map after a barrier, as a new reader gets it from the feed. */
+    /** The whole map but its identity, after a barrier, as a new reader gets it from the feed. */
     Map<String, String> read() {
         Mirror mirror = new Mirror();
         await("a new reader catches up", () -> mirror.catchUp(store.barrier().join()));
         Map<String, String> values = new HashMap<>();
         mirror.entries.forEach((key, change) -> values.put(key, new String(change.value(), UTF_8)));
+        values.remove(Identity.FAMILY.key(""));
         return values;
     }
 

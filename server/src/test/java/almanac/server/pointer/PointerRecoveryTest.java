@@ -98,10 +98,12 @@ class PointerRecoveryTest {
             }
             group.awaitReady();
             assertThat(group.read()).isEqualTo(Map.of("key", "saved"));
+            long revision = group.store.barrier().join();
+            assertThat(revision).isGreaterThan(90);
             assertThat(group.store
                             .swap(List.of(PointerGroup.swap("key", 70, "new")))
                             .join())
-                    .containsExactly(new Applied(91));
+                    .containsExactly(new Applied(revision + 1));
 
             group.stopAll();
             assertThatThrownBy(() -> PointerService.format(group.cluster, group.node(0)))
