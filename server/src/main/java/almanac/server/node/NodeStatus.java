@@ -135,12 +135,10 @@ final class NodeStatus {
         return engine.node().compute(() -> describe(reports));
     }
 
-    /** The count is of the list that this node started with, and still uses. */
     private Map<String, Object> config() {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("digest", roster.current().digest());
         status.put("needs_restart", roster.needsRestart());
-        status.put("store_nodes", roster.atStart().with(Role.STORE).size());
         return status;
     }
 

@@ -74,7 +74,7 @@ public final class RunningNode implements AutoCloseable {
         // A store's folder may be a volume of its own, and its mark must go where it goes.
         Witness witness = new Witness(self.has(Role.STORE) ? folder.resolve("store") : folder);
         network.speakFor(witness::eraId);
-        CompressingStore store = ObjectStores.open(cluster, network);
+        CompressingStore store = ObjectStores.open(cluster, network, scheduler.troubles());
         Vertx peerLoop = PeerNetwork.eventLoops(1);
         Witnesses witnesses = new Witnesses(network, peerLoop);
         Inquest inquest = new Inquest(
@@ -84,7 +84,7 @@ public final class RunningNode implements AutoCloseable {
                 () -> roster.current().nodes());
         PointerService pointerService =
                 self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network, inquest::approve)) : null;
-        StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network)) : null;
+        StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network, scheduler.troubles())) : null;
 
         HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network);

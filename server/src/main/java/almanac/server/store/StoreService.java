@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.engine.task.Troubles;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -34,6 +35,7 @@ public final class StoreService implements AutoCloseable {
     }
 
     private final StoreSettings settings;
+    private final Troubles troubles;
     private final LocalObjects objects;
     private final LocalReads reads;
     private final LaneServer prompt;
@@ -48,7 +50,8 @@ public final class StoreService implements AutoCloseable {
     private volatile boolean recovered;
     private volatile @Nullable String recoveryError;
 
-    private StoreService(ClusterConfig cluster, NodeConfig node, PeerNetwork network) throws IOException {
+    private StoreService(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles) throws IOException {
+this.troubles = troubles;
         Placement placement = new Placement(cluster);
         Replica self = placement.nodes().stream()
                 .filter(each -> each.node().id().equals(node.id()))
@@ -85,10 +88,10 @@ public final class StoreService implements AutoCloseable {
     }
 
     /** Takes the folder and the ports, and returns. Reading the folder and reconciling go on in the background. */
-    public static StoreService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network) {
+    public static StoreService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles) {
         StoreService service;
         try {
-            service = new StoreService(cluster, node, network);
+            service = new StoreService(cluster, node, network, troubles);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -188,20 +191,16 @@ public final class StoreService implements AutoCloseable {
                 () -> upkeep.scrub(bytes -> pause(bytes * 1_000_000_000L / settings.scrubBytesPerSecond())));
     }
 
-    /** A failure is logged when it starts, not each time. A peer that is away is no news. */
     private void repeat(String name, LongSupplier pauseMillis, Chore chore) {
         spawn(name, () -> {
-            boolean failing = false;
             for (long nanos = 0; !isClosingWithin(nanos); nanos = pauseMillis.getAsLong() * 1_000_000) {
                 try {
                     chore.run();
-                    failing = false;
-                } catch (IOException | RuntimeException e) {
-                    Throwable cause = AlmanacException.unwrap(e);
-                    if (!failing && !(cause instanceof AlmanacException) && !isClosingWithin(0)) {
-                        LOG.warn("{} failed, and will try again: {}", name, cause.toString());
+                    troubles.ended(name, "");
+                } catch (IOException | RuntimeException | Error e) {
+                    if (!isClosingWithin(0)) {
+                        troubles.failed(name, "", e);
                     }
-                    failing = true;
                 }
             }
         });

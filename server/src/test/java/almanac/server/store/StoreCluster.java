@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.engine.task.Troubles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Role;
@@ -26,6 +27,7 @@ public final class StoreCluster implements AutoCloseable {
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger((int) (ProcessHandle.current().pid() * 97 % 1000));
 
+    private final Troubles troubles = new Troubles(() -> System.nanoTime() / 1_000_000);
     private final Path folder;
     private final List<NodeConfig> nodes = new ArrayList<>();
     private final Map<String, String> settings = new HashMap<>(Map.of("store_repair_millis", "20"));
@@ -83,13 +85,13 @@ public final class StoreCluster implements AutoCloseable {
     }
 
     void start(int node) {
-        running.put(node, StoreService.start(config, nodes.get(node), NETWORK));
+        running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles));
     }
 
     /** Starts a node that knows of no other. */
     void startAlone(int node) {
         var alone = new ClusterConfig(folder, List.of(nodes.get(node)), settings);
-        running.put(node, StoreService.start(alone, nodes.get(node), NETWORK));
+        running.put(node, StoreService.start(alone, nodes.get(node), NETWORK, troubles));
         await("the node is ready", running.get(node)::isReady);
     }
 
