@@ -84,7 +84,8 @@ public final class RunningNode implements AutoCloseable {
                 () -> roster.current().nodes());
         PointerService pointerService =
                 self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network, inquest::approve)) : null;
-        StoreService storeService = self.has(Role.STORE) ? own(StoreService.start(cluster, self, network, scheduler.troubles())) : null;
+        StoreService storeService =
+                self.has(Role.STORE) ? own(StoreService.start(cluster, self, network, scheduler.troubles())) : null;
 
         HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network);

@@ -1,6 +1,7 @@
 package almanac.server.s3;
 
 import almanac.engine.Role;
+import almanac.engine.task.Troubles;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.identity.StoreMarks;
@@ -16,8 +17,13 @@ public final class ObjectStores {
 
     /** A bucket if any {@code s3_} setting is there, and otherwise the cluster's own store nodes. */
     public static CompressingStore open(ClusterConfig cluster, PeerNetwork network) {
+        return open(cluster, network, new Troubles(System::currentTimeMillis));
+    }
+
+    /** For a node, which shows its troubles in its status too. */
+    public static CompressingStore open(ClusterConfig cluster, PeerNetwork network, Troubles troubles) {
         ClosableObjectStore store = usesS3(cluster)
-                ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()))
+                ? new S3ObjectStore(S3Settings.of(cluster.settings(), System.getenv()), troubles)
                 : new ReplicatedObjectStore(cluster, network);
         return new CompressingStore(store, CompressingStore.isWanted(cluster, usesS3(cluster)));
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.task.Troubles;
 import almanac.server.identity.StoreMarks;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ObjectRules;
@@ -66,13 +67,15 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final String root;
 
     private final BucketMark mark;
+    private final Troubles troubles;
     private final Connections prompt;
     private final Connections bulk;
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
     private final JoinedGets bulkGets = joinedGets(Lane.BULK);
     private volatile long fullAtNanos = System.nanoTime() - FULL_FOR_NANOS;
 
-    S3ObjectStore(S3Settings settings) {
+    S3ObjectStore(S3Settings settings, Troubles troubles) {
+        this.troubles = troubles;
         bucket = settings.bucket();
         root = settings.prefix();
         mark = new BucketMark(this, settings);
@@ -271,8 +274,14 @@ public final class S3ObjectStore implements ClosableObjectStore {
         if (lane == Lane.PROMPT) {
             call.orTimeout(connections.patience.toMillis(), MILLISECONDS);
         }
-        return call.exceptionallyCompose(
-                failure -> CompletableFuture.failedFuture(translate(name, AlmanacException.unwrap(failure))));
+        return call.exceptionallyCompose(failure -> {
+            Throwable translated = translate(name, AlmanacException.unwrap(failure));
+            if (translated instanceof AlmanacException) {
+                // No success ends it, since a bucket that throttles still lets most calls through.
+                troubles.failed("call S3", bucket, translated);
+            }
+            return CompletableFuture.failedFuture(translated);
+        });
     }
 
     /** Only NoSuchKey means missing: a missing bucket is a 404 too. */

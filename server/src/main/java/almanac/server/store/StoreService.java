@@ -1,11 +1,10 @@
 package almanac.server.store;
 
-import almanac.engine.task.Troubles;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.task.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
@@ -50,8 +49,9 @@ public final class StoreService implements AutoCloseable {
     private volatile boolean recovered;
     private volatile @Nullable String recoveryError;
 
-    private StoreService(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles) throws IOException {
-this.troubles = troubles;
+    private StoreService(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles)
+            throws IOException {
+        this.troubles = troubles;
         Placement placement = new Placement(cluster);
         Replica self = placement.nodes().stream()
                 .filter(each -> each.node().id().equals(node.id()))

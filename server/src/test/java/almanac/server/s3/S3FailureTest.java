@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.task.Troubles;
 import almanac.server.store.StoreCluster;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +42,8 @@ class S3FailureTest {
     private static final Map<String, String> KEYS = Map.of("AWS_ACCESS_KEY_ID", "id", "AWS_SECRET_ACCESS_KEY", "key");
 
     private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+    private final AtomicLong clockMillis = new AtomicLong();
+    private final Troubles troubles = new Troubles(clockMillis::get);
     private HttpServer server;
     private Map<String, String> settings;
     private S3ObjectStore store;
@@ -52,7 +57,7 @@ class S3FailureTest {
         });
         server.start();
         settings = Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac");
-        store = new S3ObjectStore(S3Settings.of(settings, KEYS));
+        store = new S3ObjectStore(S3Settings.of(settings, KEYS), troubles);
     }
 
     @AfterEach
@@ -68,6 +73,21 @@ class S3FailureTest {
         error(500, "InternalError");
         answer(200, "");
         store.put("object", new byte[10], BULK).join();
+    }
+
+    @Test
+    void lastingThrottlingIsReportedAsSuchThoughSomeCallsSucceed() {
+        for (int round = 0; round < 2; round++) {
+            IntStream.range(0, 3).forEach(_ -> error(503, "SlowDown"));
+            assertFails(store.put("object", new byte[10], BULK), "unavailable: S3 failed (503 SlowDown)");
+            answer(200, "");
+            store.put("object", new byte[10], BULK).join();
+            clockMillis.addAndGet(Troubles.LASTING_MILLIS);
+        }
+        assertThat(troubles.lasting())
+                .singleElement()
+                .satisfies(trouble ->
+                        assertThat(trouble.error()).contains("limits the rate").doesNotContain("credentials"));
     }
 
     @Test
@@ -102,7 +122,7 @@ class S3FailureTest {
                 Thread.startVirtualThread(() -> answerAll(cutting, "HTTP/1.1 200 OK\r\n" + end));
                 Map<String, String> there = new HashMap<>(settings);
                 there.put("s3_endpoint", "http://127.0.0.1:" + cutting.getLocalPort());
-                try (S3ObjectStore cut = new S3ObjectStore(S3Settings.of(there, KEYS))) {
+                try (S3ObjectStore cut = new S3ObjectStore(S3Settings.of(there, KEYS), troubles)) {
                     Stream.of(
                                     cut.list("", "", 10),
                                     cut.get("object", 0, 5, BULK),

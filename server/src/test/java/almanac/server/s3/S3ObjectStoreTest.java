@@ -3,6 +3,7 @@ package almanac.server.s3;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import almanac.engine.port.ObjectStore;
+import almanac.engine.task.Troubles;
 import almanac.server.store.ObjectStoreContract;
 import almanac.server.store.StoreCluster;
 import java.io.File;
@@ -64,7 +65,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                     () -> succeeds(() -> client.putObject(
                             put -> put.bucket("almanac").key("paged/Not-Ours.txt"), RequestBody.fromString("x"))));
         }
-        store = new S3ObjectStore(settings);
+        store = new S3ObjectStore(settings, new Troubles(() -> 0));
         // A new server holds its first real put for many seconds, longer than the prompt lane waits.
         store.put("first", new byte[1 << 20], ObjectStore.Lane.BULK).join();
     }

@@ -1,9 +1,9 @@
 package almanac.server.store;
 
-import almanac.engine.task.Troubles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Role;
+import almanac.engine.task.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
