@@ -1,5 +1,7 @@
 package almanac.cli;
 
+import almanac.client.Query;
+import almanac.client.Lookups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +73,7 @@ class BackupTest {
         Almanac admin = connect(lost, adminToken);
         admin.createTenant("acme");
         String token = admin.createToken("acme", Token.Access.WRITE).secret();
+        Token leaked = admin.createToken("acme", Token.Access.WRITE);
         Table prices = admin.table("acme/prices");
         prices.replace(file("old"));
         assertAHoldKeepsAReplacedBase(lost.config(), prices);
@@ -85,13 +88,19 @@ class BackupTest {
         CompletableFuture<Void> load = CompletableFuture.runAsync(() -> count(admin, counted, counting));
         Installation.await("edits flow", () -> counted.get() > 0 || load.isDone());
         JsonNode first = almanac.ok("backup saved --dir lost --json").json();
+        Path underAWrongClock = Files.move(fileOf(first), almanac.home().resolve("saved/20990101T000000.000Z.backup"));
         long countedBefore = counted.get();
-        JsonNode second = almanac.ok("backup saved --dir lost --keep 1 --json").json();
+        JsonNode second = almanac.ok("backup saved --dir lost --json").json();
+        JsonNode third = almanac.ok("backup saved --dir lost --keep 2 --json").json();
         counting.set(false);
         load.get();
         assertThat(first.required("reused_bytes").asLong()).isZero();
         assertThat(second.required("reused_bytes").asLong()).isPositive();
-        assertThat(Path.of(first.required("file").asString())).doesNotExist();
+        assertThat(underAWrongClock).doesNotExist();
+        Files.move(fileOf(second), underAWrongClock);
+        assertThat(Files.readString(fileOf(third), StandardCharsets.ISO_8859_1)).doesNotContain(adminToken);
+        admin.revokeToken("acme", leaked.id());
+        Path object = anyObject();
         long lostEdit = prices.put("k3", Map.of("price", "lost")).version();
         long lostTable = admin.table("acme/later").replace(file("lost")).version();
         assertThat(almanac.run("recover saved --dir lost").expect(Exit.FAILED).err())
@@ -99,19 +108,27 @@ class BackupTest {
         lost.killAll();
 
         LocalCluster recovered = init("recovered", "");
-        long jump = almanac.ok("recover saved --dir recovered --json")
-                .json()
-                .required("version")
-                .asLong();
-        assertThat(recovered.config().adminToken()).isEqualTo(adminToken);
+        JsonNode recovery = almanac.ok("recover saved --dir recovered --json").json();
+        long jump = recovery.required("version").asLong();
+        assertThat(fileOf(recovery)).isEqualTo(fileOf(third));
         Almanac client = connect(recovered, token);
+        assertThatThrownBy(connect(recovered, adminToken)::status).hasMessageContaining("unknown or revoked");
+        assertThatThrownBy(client::placement).hasMessageContaining("suspended");
+        connect(recovered, recovered.config().adminToken()).revokeToken("acme", leaked.id());
+        almanac.ok("token resume --dir recovered");
+        assertThatThrownBy(connect(recovered, leaked.secret())::placement).hasMessageContaining("unknown or revoked");
         Table again = client.table("acme/prices");
         assertThat(export(again)).isEqualTo(rows);
         assertThat(counter(client, "acme/second")).isGreaterThanOrEqualTo(countedBefore);
         assertThat(counter(client, "acme/first") - counter(client, "acme/second"))
                 .isBetween(0L, 1L);
         assertThat(again.patch("k1", Map.of("price", "edited"), ONCE).version()).isEqualTo(edited);
-        assertThat(again.get("k3", lostEdit).version()).isEqualTo(jump).isLessThan(1L << 53);
+        assertThat(again.get("k3", edited).version()).isEqualTo(jump).isLessThan(1L << 53);
+        assertExpired(() -> again.get("k3", lostEdit));
+        assertExpired(() -> client.table("acme/later").get("k3", lostTable));
+        try (Lookups resp = client.openLookups()) {
+            assertExpired(() -> resp.get(new Query(again.name(), List.of("k3"), lostEdit)));
+        }
         assertThat(again.history(Paging.FIRST).items())
                 .singleElement()
                 .matches(entry -> entry.kind().equals("recover"));
@@ -127,6 +144,8 @@ class BackupTest {
         assertThat(remade.version()).isEqualTo(jump + 1).isGreaterThan(lostTable);
         assertThat(later.info().oldestVersion()).isEqualTo(jump + 1);
         long undone = later.upload(remade.upload()).undo().version();
+        almanac.ok("backup saved --dir recovered --keep 1");
+        assertThat(List.of(underAWrongClock, fileOf(third))).allMatch(Files::exists);
         recovered.killAll();
 
         assertThat(almanac.run("recover saved --dir never --above-version " + (1L << 53))
@@ -134,15 +153,16 @@ class BackupTest {
                         .err())
                 .contains("too near 2^53");
         LocalCluster twice = init("twice", "");
-        Path object = anyObject();
+        String older = " " + fileOf(third) + " ";
         byte[] intact = Files.readAllBytes(object);
         Files.write(object, new byte[intact.length]);
-        assertThat(almanac.run("backup saved --verify").expect(Exit.FAILED).err())
+        assertThat(almanac.run("backup" + older + "--verify").expect(Exit.FAILED).err())
                 .contains("damaged");
-        assertThat(almanac.run("recover saved --dir twice").expect(Exit.FAILED).err())
+        assertThat(almanac.run("recover" + older + "--dir twice").expect(Exit.FAILED).err())
                 .contains("damaged");
         Files.write(object, intact);
-        almanac.ok("recover saved --dir twice");
+        almanac.ok("recover" + older + "--dir twice");
+        almanac.ok("token resume --dir twice");
         Almanac last = connect(twice, token);
         assertThat(export(last.table("acme/prices"))).isEqualTo(rows);
         assertThat(last.table("acme/later").create("k", List.of("k")).version()).isGreaterThan(undone);
@@ -194,6 +214,10 @@ class BackupTest {
                 .formatted(dir, Ports.findFree(), options));
         clusters.add(LocalCluster.open(almanac.home().resolve(dir)));
         return clusters.getLast();
+    }
+
+    private static Path fileOf(JsonNode result) {
+        return Path.of(result.required("file").asString());
     }
 
     private Path anyObject() throws Exception {

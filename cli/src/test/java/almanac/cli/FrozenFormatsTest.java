@@ -108,6 +108,7 @@ class FrozenFormatsTest {
         clusters.add(LocalCluster.open(config.folder()));
         // With a version given, a clock that reads before the backup is no obstacle.
         almanac.ok("recover backups --dir recovered --above-version 1000");
+        almanac.ok("token resume --dir recovered");
         replay(transcript.lasting(), config, VARYING_AFTER_RECOVERY);
     }
 

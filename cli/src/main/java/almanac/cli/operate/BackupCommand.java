@@ -24,8 +24,8 @@ import picocli.CommandLine.Parameters;
         name = "backup",
         description = {
             "Copy a running cluster, as it is at one moment, into a folder.",
-            "It holds every table's rows and idempotency outcomes, the tenants and the tokens, but no history and no"
-                    + " open upload. Large files that the folder has already are not copied again."
+            "It holds every table's rows and idempotency outcomes, the tenants and hashes of their tokens, but no history, no"
+                    + " open upload and no secret. Large files that the folder has already are not copied again."
         },
         footer = {"  almanac backup /mnt/backups --dir prod --keep 7", "  almanac backup /mnt/backups --verify"})
 public final class BackupCommand implements Callable<Integer> {
@@ -35,10 +35,10 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     ClusterFolder folder = new ClusterFolder();
 
-    @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but the newest N backups there.")
+    @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but this cluster's newest N backups there. Other clusters' stay.")
     int keep = Integer.MAX_VALUE;
 
-    @Option(names = "--verify", description = "Make no backup. Check every byte of the newest, or of the one named.")
+    @Option(names = "--verify", description = "Make no backup. Check every byte of each cluster's newest, or of the one named.")
     boolean verify;
 
     @Mixin
@@ -50,7 +50,9 @@ public final class BackupCommand implements Callable<Integer> {
             throw new Failure(Exit.USAGE, "--keep must be at least 1");
         }
         if (verify) {
-            verify();
+            for (Recovery newest : Recovery.newestIn(target)) {
+                verify(newest);
+            }
         } else {
             take();
         }
@@ -88,11 +90,11 @@ public final class BackupCommand implements Callable<Integer> {
         }
     }
 
-    private void verify() throws IOException {
+    private void verify(Recovery recovery) throws IOException {
         Tally tally = new Tally();
         Recovery.Result backup;
         try (Progress _ = showing("Checking", tally)) {
-            backup = Recovery.of(target).verify(tally);
+            backup = recovery.verify(tally);
         }
         String time = Instant.ofEpochMilli(backup.backupMillis()).toString();
         output.result(

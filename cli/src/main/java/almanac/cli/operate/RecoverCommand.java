@@ -1,5 +1,7 @@
 package almanac.cli.operate;
 
+import almanac.cli.terminal.Failure;
+import almanac.server.config.ClusterConfig;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
@@ -70,6 +72,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 ? LocalCluster.open(dir)
                 : LocalCluster.createUnformatted(dir, layout(recovery));
         Recovery.requireNew(cluster.config());
+        requireTlsAsBefore(recovery, cluster.config());
         Recovery.Result result =
                 cluster.isOnThisMachine() ? loadAndStart(recovery, version, cluster) : load(recovery, version, cluster);
         String time = Instant.ofEpochMilli(result.backupMillis()).toString();
@@ -85,18 +88,35 @@ public final class RecoverCommand implements Callable<Integer> {
                         "file", result.file().toString(),
                         "time", time,
                         "tables", result.tables(),
-                        "version", result.version()),
+                        "version", result.version(),
+"suspended_tokens", result.suspendedTokens()),
                 () -> "Recovered %s as of %s. They go on from version %d.%n%s"
                         .formatted(Text.count(result.tables(), "table"), time, result.version(), next));
+        output.remark("The admin token is new: it is in " + dir.resolve("admin.token") + ".");
+        if (result.suspendedTokens() > 0) {
+            output.remark("Suspended: " + Text.count(result.suspendedTokens(), "token")
+                    + ", since the backup doesn't know which were revoked after it. See them with `almanac token list --all`,"
+                    + " revoke those, then run: almanac token resume --dir " + dir);
+        }
         return Exit.OK.code();
     }
 
-    /** The lost cluster's settings carry over, but for those that name its bucket or its certificates. */
+    /** The lost cluster's settings carry over, but for those that name its bucket or its certificates. With TLS, the new one makes its own. */
     private Layout layout(Recovery recovery) {
         Map<String, String> settings = new LinkedHashMap<>(recovery.settings());
-        settings.keySet().removeIf(name -> name.startsWith("s3_") || name.startsWith("tls"));
+        settings.keySet().removeIf(name -> name.startsWith("s3_") || name.startsWith("tls_"));
         settings.putAll(options.settings.all());
         return options.layout().withSettings(settings);
+    }
+
+    private static void requireTlsAsBefore(Recovery recovery, ClusterConfig cluster) {
+        if (Boolean.parseBoolean(recovery.settings().get(ClusterConfig.TLS))
+                && !cluster.settings().containsKey(ClusterConfig.TLS)) {
+            throw new Failure(
+                    Exit.USAGE,
+                    "the lost cluster used TLS, and the one in " + cluster.folder()
+                            + " doesn't. Make it with --tls, or with --set tls=false to go without");
+        }
     }
 
     private Recovery.Result loadAndStart(Recovery recovery, long version, LocalCluster cluster)
@@ -108,7 +128,7 @@ public final class RecoverCommand implements Callable<Integer> {
             }
             result = load(recovery, version, cluster);
         } finally {
-            // Also after a success, since they must read the recovered admin token.
+            // Also after a success, so that they start with the rest, as in any cold start.
             cluster.down();
         }
         cluster.up();

@@ -1,5 +1,7 @@
 package almanac.server.backup;
 
+import java.util.Arrays;
+import almanac.engine.catalog.Identity;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Claims;
@@ -60,6 +62,8 @@ public final class Backup {
             Horizon.FAMILY,
             Hold.FAMILY,
             Draining.FAMILY,
+            Identity.FAMILY,
+            Lineage.ORIGIN,
             Recovered.FAMILY);
 
     /** {@code reusedBytes} were in the folder already. */
@@ -77,7 +81,7 @@ public final class Backup {
         this.tally = tally;
     }
 
-    /** Adds a backup to a folder. Once that is complete, it deletes all but {@code keep} backups there. */
+    /** Adds a backup to a folder. Once that is complete, it deletes all but {@code keep} of this cluster's there. */
     public static Result take(ClusterConfig cluster, Path into, int keep, Tally tally) throws IOException {
         BackupFolder folder = new BackupFolder(into);
         PeerNetwork network = PeerNetwork.forOperator(cluster);
@@ -85,14 +89,37 @@ public final class Backup {
                 OperatorMap map = new OperatorMap(cluster, network);
                 ClosableObjectStore store = ObjectStores.open(cluster, network);
                 CleanerHold _ = new CleanerHold(map)) {
-            Result result = new Backup(folder, store, tally).write(cluster, map.read());
+            OperatorMap.Records records = map.read();
+            Result result = new Backup(folder, store, tally).write(cluster, records);
             if (folder.backups().size() > keep) {
-                folder.keep(keep, result.file());
+                Shelf.Entry latest = Shelf.Entry.of(result.file(), BackupFile.headerOf(result.file()));
+                List<Path> own = Shelf.of(folder).before(latest, entry -> isOwn(entry, latest.lineage(), records));
+                folder.delete(own.stream().skip(keep - 1).toList());
             }
             return result;
         } catch (MissingObjectException e) {
             throw new BackupException("the store no longer has a file of this backup (" + e.getMessage()
                     + "). That happens if the backup was paused or cut off for long. Run it again");
+        }
+    }
+
+    /**
+     * Not even the cluster that this one was recovered from counts, since it may be alive. In release 0.1.0 an admin token
+     * outlived a recovery or a new format, so a backup without an identity must also fit this cluster's last recovery and
+     * its tenants' records, which hold the times of their making.
+     */
+    private static boolean isOwn(Shelf.Entry entry, Lineage own, OperatorMap.Records records) {
+        if (entry.lineage().cluster() != null) {
+            return entry.lineage().line().equals(own.line());
+        }
+        Recovered recovered = records.of(Recovered.FAMILY).get("");
+        try {
+            return (recovered == null || entry.revision() >= recovered.version())
+                    && BackupFile.headerOf(entry.file()).records().entrySet().stream()
+                            .filter(record -> record.getKey().startsWith("tenant/"))
+                            .allMatch(tenant -> Arrays.equals(tenant.getValue(), records.values().get(tenant.getKey())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -133,7 +160,11 @@ public final class Backup {
                 System.currentTimeMillis(),
                 highestVersion,
                 pointers.size(),
-                cluster.adminToken(),
+                Lineage.of(
+                        records.of(Identity.FAMILY).get(""),
+                        records.of(Lineage.ORIGIN).get(""),
+                        cluster.adminToken(),
+                        records.revision()),
                 cluster.settings(),
                 lasting);
     }

@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  */
 final class BackupFile {
     private static final long MAGIC = 0x416c6d4261636b75L;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     /**
      * @param highestVersion of any table, or of the recovery that the cluster came from
@@ -34,11 +34,25 @@ final class BackupFile {
             long wallMillis,
             long highestVersion,
             int tables,
-            String adminToken,
+            Lineage lineage,
             Map<String, String> settings,
-            Map<String, byte[]> records) {}
+            Map<String, byte[]> records) {
+        private Header of(AdminToken owner) {
+            Lineage inferred = Lineage.withoutIdentity(owner.adminToken(), revision);
+            return new Header(revision, wallMillis, highestVersion, tables, inferred, settings, records);
+        }
+    }
+
+    /** What format 1 has in place of a lineage. */
+    private record AdminToken(String adminToken) {}
 
     private BackupFile() {}
+
+    static Header headerOf(Path file) throws IOException {
+        try (Reader reader = new Reader(file)) {
+            return reader.header();
+        }
+    }
 
     static final class Writer implements Closeable {
         private final DataOutputStream out;
@@ -100,11 +114,13 @@ final class BackupFile {
                 throw new BackupException(file + " is not a backup. Name the folder that `almanac backup` wrote");
             }
             int format = in.readInt();
-            if (format != FORMAT_VERSION) {
+            if (format < 1 || format > FORMAT_VERSION) {
                 throw new BackupException(file + " has format " + format + "; use the release that wrote it");
             }
             try {
-                return Cbor.decode(frame(), 0, Header.class);
+                byte[] frame = frame();
+                Header read = Cbor.decode(frame, 0, Header.class);
+                return format == 1 ? read.of(Cbor.decode(frame, 0, AdminToken.class)) : read;
             } catch (CorruptFileException e) {
                 throw new BackupException(file + ": " + e.getMessage());
             }

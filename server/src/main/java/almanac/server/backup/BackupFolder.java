@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import java.util.stream.LongStream;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -44,8 +45,6 @@ record BackupFolder(Path path) {
     private static final String RECOVERED = "recovered-at-";
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
-    private static final FileAttribute<?> OWNER_ONLY =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     static BackupException damaged(Path file) {
         return new BackupException(file + " is missing or damaged. Use another copy of it, or another backup");
@@ -53,7 +52,8 @@ record BackupFolder(Path path) {
 
     /** Makes the folder, keeps other backups out of it until closed, and removes what an interrupted one left. */
     Closeable lock() throws IOException {
-        Files.createDirectories(objects(), OWNER_ONLY);
+        Disk.createPrivateFolder(path);
+        Disk.createPrivateFolder(objects());
         FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
         if (lock.tryLock() == null) {
             lock.close();
@@ -65,13 +65,18 @@ record BackupFolder(Path path) {
         return lock;
     }
 
-    /** The complete ones, oldest first. */
+    /** The complete ones. {@link Shelf} orders them. */
     List<Path> backups() throws IOException {
         return list(path, "", BACKUP);
     }
 
+    /** A name that no backup has, even if the clock has been here before. */
     Path backupAt(long wallMillis) {
-        return path.resolve(TIME.format(Instant.ofEpochMilli(wallMillis)) + BACKUP);
+        return LongStream.iterate(wallMillis, millis -> millis + 1)
+                .mapToObj(millis -> path.resolve(TIME.format(Instant.ofEpochMilli(millis)) + BACKUP))
+                .filter(name -> !Files.exists(name))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** The checksum is part of the name, so that two clusters' objects of one name can't be mixed up. */
@@ -108,19 +113,20 @@ record BackupFolder(Path path) {
         }
     }
 
-    /** Deletes all backups but {@code latest} and the newest others, and the objects that only they needed. */
-    void keep(int count, Path latest) throws IOException {
-        List<Path> others = backups().reversed().stream()
-                .filter(backup -> !backup.equals(latest))
-                .toList();
+    /** Deletes these backups, and the objects that no other needs. If any other can't be read, it deletes nothing. */
+    void delete(List<Path> superseded) throws IOException {
         Set<Path> needed = new HashSet<>();
-        for (Path backup :
-                Stream.concat(Stream.of(latest), others.stream()).limit(count).toList()) {
-            try (BackupFile.Reader reader = new BackupFile.Reader(backup)) {
-                reader.tables().forEach(table -> table.objects().forEach(file -> needed.add(objectOf(file))));
+        for (Path backup : backups()) {
+            if (!superseded.contains(backup)) {
+                try (BackupFile.Reader reader = new BackupFile.Reader(backup)) {
+                    reader.tables().forEach(table -> table.objects().forEach(file -> needed.add(objectOf(file))));
+                } catch (BackupException e) {
+                    throw new BackupException("the new backup is complete, but --keep deleted nothing, since it can't"
+                            + " tell which files " + backup + " needs. Move that away. " + e.getMessage());
+                }
             }
         }
-        for (Path backup : others.stream().skip(count - 1).toList()) {
+        for (Path backup : superseded) {
             Files.delete(backup);
         }
         Disk.sync(path);

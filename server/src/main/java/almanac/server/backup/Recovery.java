@@ -1,5 +1,7 @@
 package almanac.server.backup;
 
+import java.util.stream.Collectors;
+import almanac.server.store.Disk;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.mapConcurrent;
 
@@ -47,7 +49,7 @@ public final class Recovery {
     /** There while the cluster's store holds nothing but part of a recovery, which may be run again. */
     private static final String UNFINISHED = "recovery.unfinished";
 
-    public record Result(Path file, long backupMillis, int tables, long version) {}
+    public record Result(Path file, long backupMillis, int tables, long version, long suspendedTokens) {}
 
     private final Path file;
     private final BackupFolder folder;
@@ -56,22 +58,45 @@ public final class Recovery {
     private Recovery(Path file) throws IOException {
         this.file = file;
         this.folder = new BackupFolder(requireNonNull(file.getParent()));
-        try (BackupFile.Reader reader = new BackupFile.Reader(file)) {
-            this.header = reader.header();
-        }
+        this.header = BackupFile.headerOf(file);
     }
 
-    /** From a backup's own file, or from the newest one in a folder. */
+    /** From a backup's own file, or from the one in a folder that holds the history of all others there. */
     public static Recovery of(Path backup) throws IOException {
+        List<Recovery> newest = newestIn(backup);
+        if (newest.size() > 1) {
+            throw new BackupException(backup + " holds backups of several clusters, or of forks of one's history. Name"
+                    + " the file that you mean. The newest of each:"
+                    + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
+        }
+        return newest.getFirst();
+    }
+
+    /** A backup's own file, or the newest of each cluster and fork in a folder. */
+    public static List<Recovery> newestIn(Path backup) throws IOException {
         Path path = backup.toAbsolutePath().normalize();
         if (!Files.isDirectory(path)) {
-            return new Recovery(path);
+            return List.of(new Recovery(path));
         }
-        List<Path> complete = new BackupFolder(path).backups();
-        if (complete.isEmpty()) {
+        Shelf shelf = Shelf.of(new BackupFolder(path));
+        List<Recovery> newest = new ArrayList<>();
+        for (Shelf.Entry entry : shelf.newest()) {
+            newest.add(new Recovery(entry.file()));
+        }
+        if (!shelf.unreadable().isEmpty()) {
+            throw new BackupException(shelf.unreadable().getFirst() + " is damaged or of a later release, and may be the"
+                    + " newest. Move it away, or name the file that you mean."
+                    + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
+        }
+        if (newest.isEmpty()) {
             throw new BackupException(path + " holds no complete backup. Name the folder that `almanac backup` wrote");
         }
-        return new Recovery(complete.getLast());
+        return newest;
+    }
+
+    private String describe() {
+        return "%n  %s: %d tables, line %s, revision %d"
+                .formatted(file, header.tables(), header.lineage().line(), header.revision());
     }
 
     /** Those of the cluster that was backed up. */
@@ -89,7 +114,7 @@ public final class Recovery {
             });
         }
         objects.stream().gather(mapConcurrent(OBJECTS_AT_ONCE, this::verified)).forEach(tally::addBytes);
-        return new Result(file, header.wallMillis(), header.tables(), header.highestVersion());
+        return new Result(file, header.wallMillis(), header.tables(), header.highestVersion(), 0);
     }
 
     /** Refuses a cluster that has had a map, as far as its folder here shows. */
@@ -103,19 +128,18 @@ public final class Recovery {
 
     /** The version to recover at. It passes the folder's other backups too, since a later one may follow a recovery. */
     public long chooseVersion(OptionalLong declared) throws IOException {
-        VersionJump.Known known = knownFrom(header).with(new VersionJump.Known(0, folder.lastRecovery()));
-        for (Path other : folder.backups()) {
-            try (BackupFile.Reader reader = new BackupFile.Reader(other)) {
-                known = known.with(knownFrom(reader.header()));
-            } catch (BackupException | IOException _) {
-                // Damage to one backup is the usual reason to recover another.
-            }
+        Shelf shelf = Shelf.of(folder);
+        long used = Math.max(folder.lastRecovery(), Math.max(header.highestVersion(), header.revision()));
+        for (Shelf.Entry other : shelf.entries()) {
+            used = Math.max(used, Math.max(other.highestVersion(), other.revision()));
         }
-        return VersionJump.choose(System.currentTimeMillis(), known, declared);
-    }
-
-    private static VersionJump.Known knownFrom(BackupFile.Header header) {
-        return new VersionJump.Known(header.wallMillis(), Math.max(header.highestVersion(), header.revision()));
+        // A backup that a later one supersedes says nothing of the time: its clock may be the wrong one.
+        long wallMillis = shelf.newest().stream()
+                .filter(newest -> newest.lineage().includes(header.lineage()))
+                .mapToLong(Shelf.Entry::wallMillis)
+                .max()
+                .orElse(header.wallMillis());
+        return VersionJump.choose(System.currentTimeMillis(), new VersionJump.Known(wallMillis, used), declared);
     }
 
     /** The cluster's store must be running and empty, and no other node of it running. */
@@ -126,32 +150,28 @@ public final class Recovery {
                 if (!Patiently.await(() -> store.list("", "", 1)).isEmpty()) {
                     throw inUse(cluster);
                 }
-                Files.createFile(cluster.folder().resolve(UNFINISHED));
+                Disk.replace(cluster.folder().resolve(UNFINISHED), "", "rw-r--r--");
             }
             folder.noteRecovery(version);
-            PointerStore.Changes map = load(cluster, store, version, tally);
-            cluster.replaceAdminToken(header.adminToken());
+            RecoveredRecords records = new RecoveredRecords(header, version);
+            placeAnew(records, cluster);
+            PointerStore.Changes map = records.at(load(store, records, version, tally));
             cluster.with(Role.POINTER).forEach(node -> PointerService.format(cluster, node, map));
             Files.delete(cluster.folder().resolve(UNFINISHED));
-            return new Result(file, header.wallMillis(), header.tables(), version);
+            // If the mark came back, a second recovery could write over the cluster.
+            Disk.sync(cluster.folder());
+            return new Result(file, header.wallMillis(), header.tables(), version, records.suspendedTokens());
         }
     }
 
-    /** Fills the store, and returns the map that names what it holds. */
-    private PointerStore.Changes load(ClusterConfig cluster, ObjectStore store, long version, Tally tally)
-            throws IOException {
-        Map<String, byte[]> records = new TreeMap<>(header.records());
-        records.put(Recovered.FAMILY.key(""), Recovered.FAMILY.encoder().apply(new Recovered(version)));
-        placeAnew(records, cluster);
+    /** Fills the store, enters the tables in the records, and returns the revision at which the map starts. */
+    private long load(ObjectStore store, RecoveredRecords records, long version, Tally tally) throws IOException {
         Segments segments = new Segments(store, version, tally);
         Set<FileRef> objects = new LinkedHashSet<>();
         try (BackupFile.Reader reader = new BackupFile.Reader(file)) {
             reader.tables().forEach(table -> {
                 objects.addAll(table.objects());
-                Pointer pointer = place(table, version, segments);
-                records.put(
-                        Pointer.FAMILY.key(table.name()),
-                        Pointer.FAMILY.encoder().apply(pointer));
+                records.addTable(table.name(), place(table, version, segments), table.snapshot().version());
                 segments.saveIfFull();
                 tally.addTable();
             });
@@ -160,9 +180,7 @@ public final class Recovery {
         objects.stream()
                 .gather(mapConcurrent(OBJECTS_AT_ONCE, object -> put(store, object)))
                 .forEach(tally::addBytes);
-        List<PointerStore.Change> changes = new ArrayList<>();
-        records.forEach((key, value) -> changes.add(new PointerStore.Change(key, revision, value)));
-        return new PointerStore.Changes(revision, true, changes);
+        return revision;
     }
 
     private static Pointer place(SavedTable table, long version, Segments segments) {
@@ -194,17 +212,13 @@ public final class Recovery {
     }
 
     /** Deals the copies out to the new cluster's serving nodes in turn. The balancer levels them later. */
-    private static void placeAnew(Map<String, byte[]> records, ClusterConfig cluster) {
+    private static void placeAnew(RecoveredRecords records, ClusterConfig cluster) {
         List<String> servers = new ArrayList<>(
                 cluster.with(Role.SERVE).stream().map(NodeConfig::id).toList());
-        records.replaceAll((key, value) -> {
-            if (!key.startsWith(Placement.FAMILY.prefix())) {
-                return value;
-            }
-            Placement was = Placement.FAMILY.decoder().apply(value);
+        records.replaceAll(Placement.FAMILY, was -> {
             Collections.rotate(servers, 1);
             List<String> holders = servers.stream().limit(was.copies()).toList();
-            return Placement.FAMILY.encoder().apply(was.heldBy(holders));
+            return was.heldBy(holders);
         });
     }
 

@@ -17,11 +17,7 @@ final class VersionJump {
     private static final long CLOCK_SKEW_MILLIS = 60_000;
 
     /** The time of the latest backup, and the highest version or revision that is known to have been used. */
-    record Known(long wallMillis, long version) {
-        Known with(Known other) {
-            return new Known(Math.max(wallMillis, other.wallMillis), Math.max(version, other.version));
-        }
-    }
+    record Known(long wallMillis, long version) {}
 
     private VersionJump() {}
 

@@ -134,11 +134,6 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         return readSecret(ADMIN_TOKEN);
     }
 
-    /** Nodes take the new token when they next start. */
-    public void replaceAdminToken(String token) throws IOException {
-        Disk.replace(folder.resolve(ADMIN_TOKEN), token + "\n", "rw-------");
-    }
-
     public String secret() {
         return readSecret(SECRET);
     }

@@ -1,0 +1,51 @@
+package almanac.server.backup;
+
+import almanac.engine.Sha256;
+import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Identity;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history that a backup holds. It orders backups without a clock: one is older than another only if the other holds
+ * all of its history. Backups of two clusters, or of two forks of one, have no order.
+ *
+ * @param cluster null for a cluster of release 0.1.0, which had no identity
+ * @param spans oldest first. The last is the backup's own
+ */
+public record Lineage(@Nullable String cluster, String line, List<Span> spans) {
+    /** In a recovered cluster, that of the backup which it came from. */
+    static final Family<Lineage> ORIGIN = Family.of("origin", Lineage.class);
+
+    /** A stretch of history without a fork, up to a revision. */
+    public record Span(String branch, long through) {}
+
+    /** Release 0.1.0 told its clusters apart only by their admin tokens. This keeps a hash that serves nothing else. */
+    static Lineage withoutIdentity(String adminToken, long revision) {
+        String line = "admin-" + HexFormat.of().formatHex(Sha256.of("backup lineage/" + adminToken), 0, 8);
+        return new Lineage(null, line, List.of(new Span(line, revision)));
+    }
+
+    static Lineage of(@Nullable Identity identity, @Nullable Lineage origin, String adminToken, long revision) {
+        Lineage before = withoutIdentity(adminToken, revision);
+        List<Span> spans = new ArrayList<>(origin == null ? List.of() : origin.spans());
+        spans.addAll(before.spans());
+        if (identity == null) {
+            return new Lineage(null, before.line(), spans);
+        }
+        List<Identity.Era> eras = identity.eras();
+        for (int era = 0; era < eras.size(); era++) {
+            long through = era + 1 < eras.size() ? eras.get(era + 1).after() : revision;
+            spans.add(new Span(identity.line() + "/" + eras.get(era).id(), through));
+        }
+        return new Lineage(identity.cluster(), identity.line(), spans);
+    }
+
+    /** Whether this holds all of the other's history. */
+    boolean includes(Lineage other) {
+        Span end = other.spans.getLast();
+        return spans.stream().anyMatch(span -> span.branch().equals(end.branch()) && span.through() >= end.through());
+    }
+}

@@ -1,0 +1,61 @@
+package almanac.server.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The backups in a folder, which several clusters may share, by the history that they hold. Names and times order
+ * nothing, since a clock may have been wrong.
+ *
+ * @param unreadable those that are damaged or of a later release, so that nothing is known of them
+ */
+record Shelf(List<Entry> entries, List<Path> unreadable) {
+    /** A backup's header, less its bulk. */
+    record Entry(Path file, Lineage lineage, long revision, long wallMillis, long highestVersion) {
+        static Entry of(Path file, BackupFile.Header header) {
+            return new Entry(file, header.lineage(), header.revision(), header.wallMillis(), header.highestVersion());
+        }
+    }
+
+    static Shelf of(BackupFolder folder) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        List<Path> unreadable = new ArrayList<>();
+        for (Path file : folder.backups()) {
+            try {
+                entries.add(Entry.of(file, BackupFile.headerOf(file)));
+            } catch (BackupException | IOException | UncheckedIOException _) {
+                unreadable.add(file);
+            }
+        }
+        return new Shelf(entries, unreadable);
+    }
+
+    /** Those whose history no other holds: one for each cluster, and for each fork of one. */
+    List<Entry> newest() {
+        List<Entry> newest = new ArrayList<>();
+        for (Entry entry : entries) {
+            boolean passed = entries.stream()
+                    .anyMatch(other -> other.lineage().includes(entry.lineage())
+                            && !entry.lineage().includes(other.lineage()));
+            if (!passed && newest.stream().noneMatch(twin -> twin.lineage().includes(entry.lineage()))) {
+                newest.add(entry);
+            }
+        }
+        return newest;
+    }
+
+    /** Those that {@code latest} supersedes and that are its cluster's own, newest first. */
+    List<Path> before(Entry latest, Predicate<Entry> isOwn) {
+        return entries.stream()
+                .filter(entry -> !entry.file().equals(latest.file()))
+                .filter(entry -> latest.lineage().includes(entry.lineage()) && isOwn.test(entry))
+                .sorted(Comparator.comparingLong(Entry::revision).reversed())
+                .map(Entry::file)
+                .toList();
+    }
+}
