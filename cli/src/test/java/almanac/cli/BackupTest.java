@@ -1,7 +1,5 @@
 package almanac.cli;
 
-import almanac.client.Query;
-import almanac.client.Lookups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +8,9 @@ import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.client.Lookups;
 import almanac.client.Paging;
+import almanac.client.Query;
 import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.Token;
@@ -156,9 +156,13 @@ class BackupTest {
         String older = " " + fileOf(third) + " ";
         byte[] intact = Files.readAllBytes(object);
         Files.write(object, new byte[intact.length]);
-        assertThat(almanac.run("backup" + older + "--verify").expect(Exit.FAILED).err())
+        assertThat(almanac.run("backup" + older + "--verify")
+                        .expect(Exit.FAILED)
+                        .err())
                 .contains("damaged");
-        assertThat(almanac.run("recover" + older + "--dir twice").expect(Exit.FAILED).err())
+        assertThat(almanac.run("recover" + older + "--dir twice")
+                        .expect(Exit.FAILED)
+                        .err())
                 .contains("damaged");
         Files.write(object, intact);
         almanac.ok("recover" + older + "--dir twice");

@@ -1,10 +1,15 @@
 package almanac.client;
 
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -92,25 +97,33 @@ public final class Almanac {
 
     /** Looks up keys in many tables with one HTTP request. Each query succeeds or fails alone. */
     public List<LookupReply> lookup(List<Query> queries) {
-        List<Map<String, Object>> lookups = queries.stream()
-                .map(query -> Map.<String, Object>of(
-                        "tenant",
-                        query.table().tenant(),
-                        "table",
-                        query.table().table(),
-                        "keys",
-                        query.keys(),
-                        "min_version",
-                        seen.atLeast(query.table(), query.minVersion())))
+        return lookup(
+                queries,
+                queries.stream()
+                        .map(query -> seen.floor(query.table(), query.minVersion()))
+                        .toList());
+    }
+
+    private List<LookupReply> lookup(List<Query> queries, List<SeenVersions.Floor> floors) {
+        List<Map<String, Object>> lookups = IntStream.range(0, queries.size())
+                .mapToObj(i -> Map.<String, Object>of(
+                        "tenant", queries.get(i).table().tenant(),
+                        "table", queries.get(i).table().table(),
+                        "keys", queries.get(i).keys(),
+                        "min_version", floors.get(i).minVersion()))
                 .toList();
         JsonNode json = transport.json(Call.query("/v1/lookup", Map.of("lookups", lookups)), "results");
-        List<LookupReply> replies = Json.list(json.required("results"), LookupReply::new);
+        List<LookupReply> replies = new ArrayList<>(Json.list(json.required("results"), LookupReply::new));
         for (int i = 0; i < replies.size(); i++) {
-            if (replies.get(i).error().isEmpty()) {
-                seen.saw(queries.get(i).table(), replies.get(i).version());
+            Optional<Problem> error = replies.get(i).error();
+            SeenVersions.Floor again = error.isPresent()
+                    ? seen.refused(floors.get(i), error.get())
+                    : seen.answered(floors.get(i), replies.get(i).version());
+            if (again != null) {
+                replies.set(i, lookup(List.of(queries.get(i)), List.of(again)).get(0));
             }
         }
-        return replies;
+        return List.copyOf(replies);
     }
 
     /** Makes the tenant unless it exists. Needs the admin token. */
@@ -131,25 +144,66 @@ public final class Almanac {
     }
 
     public Token createToken(String tenant, Token.Access access) {
-        return createTokenAt(Call.tenantPath(tenant), access);
+        return createToken(tenant, access, null);
+    }
+
+    /** @param name what listings and the history call the token, such as "nightly job" */
+    public Token createToken(String tenant, Token.Access access, @Nullable String name) {
+        return createTokenAt(Call.tenantPath(tenant), access, name);
     }
 
     /** A token that reads every tenant, for enrichment. Needs the admin token. */
     public Token createReadAllToken() {
-        return createTokenAt("/v1", Token.Access.READ);
+        return createClusterToken(Token.Access.READ, null);
     }
 
-    private Token createTokenAt(String scope, Token.Access access) {
-        Map<String, String> body = Map.of("access", access.name().toLowerCase(Locale.ROOT));
+    /** A token of no tenant, which reads either every tenant or only metrics. Needs the admin token. */
+    public Token createClusterToken(Token.Access access, @Nullable String name) {
+        return createTokenAt("/v1", access, name);
+    }
+
+    private Token createTokenAt(String scope, Token.Access access, @Nullable String name) {
+        String label = access.name().toLowerCase(Locale.ROOT);
+        Map<String, String> body = name == null ? Map.of("access", label) : Map.of("access", label, "name", name);
         return new Token(transport.json(Call.write("POST", scope + "/tokens").json(body), "token"));
     }
 
+    /** A tenant's tokens that are not revoked. Needs the admin token. */
+    public Page<TokenSummary> tokens(String tenant, Paging paging) {
+        return tokens(() -> Call.get(Call.tenantPath(tenant) + "/tokens"), paging);
+    }
+
+    /** The tokens of every tenant, and those of none. Needs the admin token. */
+    public Page<TokenSummary> allTokens(Paging paging) {
+        return tokens(() -> Call.get("/v1/tokens").option("all", true), paging);
+    }
+
+    private Page<TokenSummary> tokens(Supplier<Call> call, Paging paging) {
+        return Page.read(transport, call, paging, "tokens", TokenSummary::new);
+    }
+
+    /** Resumes all tokens that a recovery suspended, and returns how many. Needs the admin token. */
+    public int resumeTokens() {
+        return resume(Map.of());
+    }
+
+    public int resumeTokens(List<String> ids) {
+        return resume(Map.of("ids", ids));
+    }
+
+    private int resume(Map<String, ?> body) {
+        return transport
+                .json(Call.write("POST", "/v1/tokens/resume").json(body).lengthy(), "resumed")
+                .required("resumed")
+                .asInt();
+    }
+
     public JsonNode revokeToken(String tenant, String id) {
-        return transport.json(Call.write("DELETE", Call.tenantPath(tenant) + "/tokens/" + Call.escape(id)), "revoked");
+        return transport.json(Call.write("DELETE", Call.tenantPath(tenant) + "/tokens/" + Call.segment(id)), "revoked");
     }
 
     public JsonNode revokeReadAllToken(String id) {
-        return transport.json(Call.write("DELETE", "/v1/tokens/" + Call.escape(id)), "revoked");
+        return transport.json(Call.write("DELETE", "/v1/tokens/" + Call.segment(id)), "revoked");
     }
 
     /** The copies of every table that the token may read. */

@@ -10,11 +10,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP call, apart from the node that it goes to. Every attempt at it sends the same bytes. */
 final class Call {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+    private static final Pattern PLAIN = Pattern.compile("[\\w-][\\w.-]*");
 
     private final String method;
     private final StringBuilder target;
@@ -43,15 +46,29 @@ final class Call {
         return new Call(method, path).header(IDEMPOTENCY_KEY, UUID.randomUUID().toString());
     }
 
-    /** Percent-encodes text for a path or a query. Dots too, so that {@code ..} stays a name. */
+    /** Percent-encodes text for a query. */
     static String escape(String text) {
-        String escaped =
-                URLEncoder.encode(ExactText.whole(text), StandardCharsets.UTF_8).replace("+", "%20");
-        return text.equals(".") || text.equals("..") ? escaped.replace(".", "%2E") : escaped;
+        return URLEncoder.encode(ExactText.whole(text), StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    /** Whether the text may stand in a path. A proxy that decodes and normalises paths leaves only such text alone. */
+    static boolean isPlain(String text) {
+        return PLAIN.matcher(text).matches();
+    }
+
+    /** A name or an id for a path. None that the cluster accepts needs escaping. */
+    static String segment(String name) {
+        if (!isPlain(name)) {
+            throw new RefusedException(Problem.of(
+                    0,
+                    "invalid_request",
+                    "'" + name + "' is not a name or an id. Use letters, digits, '_', '-' and '.', and no dot first."));
+        }
+        return name;
     }
 
     static String tenantPath(String tenant) {
-        return "/v1/tenants/" + escape(tenant);
+        return "/v1/tenants/" + segment(tenant);
     }
 
     Call option(String name, @Nullable Object value) {

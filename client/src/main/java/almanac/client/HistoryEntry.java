@@ -1,5 +1,6 @@
 package almanac.client;
 
+import java.util.List;
 import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +20,11 @@ public record HistoryEntry(JsonNode json) implements Reply {
 
     public String tokenId() {
         return json.path("token").asString("");
+    }
+
+    /** The name of each token that wrote, or else its id. */
+    public List<String> tokenNames() {
+        return Json.list(json.path("token_names"), JsonNode::asString);
     }
 
     public long inserts() {

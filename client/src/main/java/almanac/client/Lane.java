@@ -132,8 +132,10 @@ final class Lane {
         if (rows.stale()) {
             lookup.route.avoid(link.target());
         }
-        seen.saw(lookup.table, rows.version());
-        if (settle(lookup)) {
+        SeenVersions.Floor again = seen.answered(lookup.floor, rows.version());
+        if (again != null) {
+            repeat(lookup, again);
+        } else if (settle(lookup)) {
             lookup.result.complete(rows);
         }
     }
@@ -143,8 +145,20 @@ final class Lane {
             lookup.lastProblem = problem;
             lookup.route.avoid(link.target());
             stopCountingOn(link, lookup);
+            return;
+        }
+        SeenVersions.Floor again = seen.refused(lookup.floor, problem);
+        if (again != null) {
+            repeat(lookup, again);
         } else {
             fail(lookup, problem);
+        }
+    }
+
+    private void repeat(PendingLookup lookup, SeenVersions.Floor floor) {
+        if (!lookup.settled) {
+            lookup.settled = true;
+            dispatch(new PendingLookup(lookup.query, floor, lookup.route, lookup.result));
         }
     }
 

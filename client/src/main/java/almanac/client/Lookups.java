@@ -63,8 +63,11 @@ public final class Lookups implements AutoCloseable {
     public CompletableFuture<Rows> getAsync(Query query) {
         PendingLookup lookup;
         try {
-            lookup =
-                    new PendingLookup(query, seen.atLeast(query.table(), query.minVersion()), routes.of(query.table()));
+            lookup = new PendingLookup(
+                    query,
+                    seen.floor(query.table(), query.minVersion()),
+                    routes.of(query.table()),
+                    new CompletableFuture<>());
         } catch (RefusedException pastLimit) {
             return CompletableFuture.failedFuture(pastLimit);
         }

@@ -13,11 +13,12 @@ final class PendingLookup {
 
     final TableName table;
     final int keys;
-    final long minVersion;
+    final Query query;
+    final SeenVersions.Floor floor;
     final RespCommand command;
     final Routes.Route route;
     final long startedAtNanos = System.nanoTime();
-    final CompletableFuture<Rows> result = new CompletableFuture<>();
+    final CompletableFuture<Rows> result;
 
     /** The links that owe it a reply. */
     final List<Link> sentOn = new ArrayList<>(1);
@@ -34,10 +35,12 @@ final class PendingLookup {
     boolean settled;
 
     /** Limits are checked here, since a node may answer an oversized command by closing a connection that others share. */
-    PendingLookup(Query query, long minVersion, Routes.Route route) {
+    PendingLookup(Query query, SeenVersions.Floor floor, Routes.Route route, CompletableFuture<Rows> result) {
+        this.query = query;
+        this.result = result;
         this.table = query.table();
         this.keys = query.keys().size();
-        this.minVersion = minVersion;
+        this.floor = floor;
         this.route = route;
         if (keys == 0) {
             throw new RefusedException(Problem.of(0, "invalid_request", "A lookup needs at least one key."));
@@ -46,7 +49,7 @@ final class PendingLookup {
         command = new RespCommand(3 + keys);
         command.add("LOOKUP");
         command.add(table.toString());
-        command.add(Long.toString(minVersion));
+        command.add(Long.toString(floor.minVersion()));
         for (String key : query.keys()) {
             checkLimit(
                     command.add(key) <= MAX_KEY_BYTES,

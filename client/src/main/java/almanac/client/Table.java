@@ -17,7 +17,7 @@ public final class Table {
         this.transport = transport;
         this.seen = seen;
         this.name = name;
-        this.path = Call.tenantPath(name.tenant()) + "/tables/" + Call.escape(name.table());
+        this.path = Call.tenantPath(name.tenant()) + "/tables/" + Call.segment(name.table());
     }
 
     public TableName name() {
@@ -150,7 +150,7 @@ public final class Table {
 
     /** A handle on an earlier upload, to resume, watch or undo it. */
     public Upload upload(String id) {
-        return new Upload(transport, this, id, path + "/uploads/" + Call.escape(id));
+        return new Upload(transport, this, id, path + "/uploads/" + Call.segment(id));
     }
 
     /** A missing row is no error: its {@link RowReply#row()} is empty. */
@@ -160,16 +160,20 @@ public final class Table {
 
     /** @param minVersion a version from elsewhere, such as another client's write, that the reply must not be older than */
     public RowReply get(String key, long minVersion) {
+        return seen.read(seen.floor(name, minVersion), least -> getAtLeast(key, least));
+    }
+
+    private RowReply getAtLeast(String key, long minVersion) {
         try {
             Response response = transport.send(Call.get(rowPath(key))
-                    .optionIfPositive("min_version", seen.atLeast(name, minVersion))
+                    .optionIfPositive("min_version", minVersion)
                     .expecting("row"));
-            return read(new RowReply(response.json(), response.headers().firstValue("ETag")));
+            return new RowReply(response.json(), response.headers().firstValue("ETag"));
         } catch (RefusedException refused) {
             if (!refused.code().equals("row_not_found")) {
                 throw refused;
             }
-            return read(new RowReply(refused.problem().json(), Optional.empty()));
+            return new RowReply(refused.problem().json(), Optional.empty());
         }
     }
 
@@ -179,8 +183,10 @@ public final class Table {
     }
 
     public LookupReply lookup(List<String> keys, long minVersion) {
-        Map<String, Object> body = Map.of("keys", keys, "min_version", seen.atLeast(name, minVersion));
-        return read(new LookupReply(transport.json(Call.query(path + "/lookup", body), "version")));
+        return seen.read(seen.floor(name, minVersion), least -> {
+            Map<String, Object> body = Map.of("keys", keys, "min_version", least);
+            return new LookupReply(transport.json(Call.query(path + "/lookup", body), "version"));
+        });
     }
 
     /** Every row, in no useful order, with all pages from one version. */
@@ -260,11 +266,6 @@ public final class Table {
         return result;
     }
 
-    private <T extends CopyReply> T read(T reply) {
-        seen.saw(name, reply.version());
-        return reply;
-    }
-
     private Call editCall(String method, String target) {
         return Call.write(method, target).editing(name);
     }
@@ -273,6 +274,6 @@ public final class Table {
         if (key.isEmpty()) {
             throw new IllegalArgumentException("A key can't be empty.");
         }
-        return path + "/rows/" + Call.escape(key);
+        return path + (Call.isPlain(key) ? "/rows/" : "/row?key=") + Call.escape(key);
     }
 }

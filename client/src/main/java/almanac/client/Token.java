@@ -6,7 +6,9 @@ import tools.jackson.databind.JsonNode;
 public record Token(JsonNode json) implements Reply {
     public enum Access {
         READ,
-        WRITE
+        WRITE,
+        /** Only {@code /metrics}, and only for a token of no tenant. */
+        METRICS
     }
 
     /** Names the token in the history, and revokes it. */

@@ -64,7 +64,7 @@ class ExactnessTest {
         }
         assertThat(node.requests).isEmpty();
         table.put("\uD83D\uDE00", Map.of("name", "\uD83D\uDE00"));
-        assertThat(node.requests.get(0).line()).endsWith("/rows/%F0%9F%98%80 {\"name\":\"\uD83D\uDE00\"}");
+        assertThat(node.requests.get(0).line()).endsWith("/row?key=%F0%9F%98%80 {\"name\":\"\uD83D\uDE00\"}");
     }
 
     @Test

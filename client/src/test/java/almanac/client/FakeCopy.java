@@ -21,6 +21,7 @@ final class FakeCopy implements AutoCloseable {
     final List<List<String>> lookups = new CopyOnWriteArrayList<>();
 
     volatile long version = 1;
+    volatile long lostVersion = -1;
     volatile boolean stale;
     volatile String error = "";
 
@@ -107,6 +108,9 @@ final class FakeCopy implements AutoCloseable {
             return "-UNAUTHORIZED no\r\n";
         } else if (!error.isEmpty()) {
             return "-" + error + " because\r\n";
+        }
+        if (Long.parseLong(words.get(2)) == lostVersion) {
+            return "-VERSION_EXPIRED lost\r\n";
         }
         long current = version;
         if (current < Long.parseLong(words.get(2))) {

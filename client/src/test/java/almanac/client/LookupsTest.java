@@ -88,6 +88,20 @@ class LookupsTest {
     }
 
     @Test
+    void ownTokenThatARecoveryLostIsForgottenAndACallersIsRefused() {
+        long recovery = 1L << 50;
+        lookups = almanac.openLookups(PATIENT);
+        long lost = almanac.table(PRICES).delete("k").version();
+        for (FakeCopy copy : copies) {
+            copy.version = recovery;
+            copy.lostVersion = lost;
+        }
+        assertThat(lookups.get(PRICES, "k").version()).isEqualTo(recovery);
+        assertThatThrownBy(() -> lookups.get(new Query(PRICES, List.of("k"), lost)))
+                .isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void everyCallerGetsItsOwnRowsWhileCopiesFreezeAndDie() throws IOException {
         lookups = almanac.openLookups(HEDGING.withThreads(2));
         Random random = new Random(2);

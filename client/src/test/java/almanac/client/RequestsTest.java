@@ -39,12 +39,16 @@ class RequestsTest {
     }
 
     @Test
-    void anyKeyStaysOnePathSegment() {
+    void nothingThatAProxyCouldRewriteGoesIntoAPath() {
         table.delete("a/b c+é?#%");
         table.delete("..");
         assertThat(node.requests)
                 .extracting(Request::target)
-                .containsExactly(TABLE + "/rows/a%2Fb%20c%2B%C3%A9%3F%23%25", TABLE + "/rows/%2E%2E");
+                .containsExactly(TABLE + "/row?key=a%2Fb%20c%2B%C3%A9%3F%23%25", TABLE + "/row?key=..");
+        assertThatThrownBy(() -> almanac.revokeToken("acme", "../tables/prices"))
+                .isInstanceOf(RefusedException.class);
+        assertThatThrownBy(() -> table.upload("..").abort()).isInstanceOf(RefusedException.class);
+        assertThat(node.requests).hasSize(2);
         assertThatThrownBy(() -> table.delete("")).isInstanceOf(IllegalArgumentException.class);
     }
 
@@ -59,6 +63,19 @@ class RequestsTest {
                 .containsEntry("If-match", List.of("\"5\""))
                 .containsEntry("Authorization", List.of("Bearer secret"));
         assertThat(last().key()).isEqualTo("mine");
+    }
+
+    @Test
+    void ownTokenThatARecoveryLostIsForgottenAndACallersIsRefused() {
+        table.delete("a");
+        answers.add(Answer.error(410, "version_expired"));
+        answers.add(Answer.ok("{'version': 1800000000000000, 'row': {}}"));
+        assertThat(table.get("a").version()).isEqualTo(1_800_000_000_000_000L);
+        assertThat(last().target()).endsWith("/rows/a");
+
+        answers.add(Answer.error(410, "version_expired"));
+        assertThatThrownBy(() -> table.get("a", 7)).isInstanceOf(RefusedException.class);
+        assertThat(last().target()).endsWith("?min_version=7");
     }
 
     @Test

@@ -3,8 +3,12 @@ package almanac.cli.operate;
 import almanac.cli.terminal.ClientCommand;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
+import almanac.cli.terminal.Listing;
+import almanac.cli.terminal.Text;
 import almanac.client.Almanac;
 import almanac.client.Token;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,8 +28,8 @@ public final class AccessCommands {
 
     @Command(
             name = "token",
-            description = "Make or revoke an access token.",
-            subcommands = {CreateToken.class, RevokeToken.class},
+            description = "Make, list, revoke or resume access tokens.",
+            subcommands = {CreateToken.class, ListTokens.class, RevokeToken.class, ResumeTokens.class},
             footer = {"  almanac token create acme --access write", "  almanac token revoke ID acme"})
     public static final class Tokens {}
 
@@ -64,26 +68,73 @@ public final class AccessCommands {
             name = "create",
             description = {"Make a token.", "Prints only the token, which is never shown again."},
             footer = {
-                "  export ALMANAC_TOKEN=$(almanac token create acme --access write)",
+                "  export ALMANAC_TOKEN=$(almanac token create acme --access write --name 'nightly job')",
                 "  almanac token create --all-tenants"
             })
     static final class CreateToken extends ClientCommand {
         @Mixin
         Scope scope = new Scope();
 
-        @Option(names = "--access", paramLabel = "read|write", description = "What it may do. Default: read.")
+        @Option(names = "--access", paramLabel = "read|write|metrics", description = "What it may do. Default: read.")
         Token.Access access = Token.Access.READ;
+
+        @Option(names = "--name", paramLabel = "NAME", description = "What listings and the history call it.")
+        @Nullable
+        String name;
 
         @Override
         protected Exit run(Almanac almanac) {
-            String tenant = scope.tenant();
-            if (tenant == null && access != Token.Access.READ) {
+            String tenant = access == Token.Access.METRICS ? scope.tenant : scope.tenant();
+            if (tenant == null && access == Token.Access.WRITE) {
                 throw new Failure(Exit.USAGE, "a token for all tenants can only read");
             }
-            Token token = tenant == null ? almanac.createReadAllToken() : almanac.createToken(tenant, access);
+            Token token = tenant == null
+                    ? almanac.createClusterToken(access, name)
+                    : almanac.createToken(tenant, access, name);
             output.result(token.json(), token::secret);
             output.remark("Keep it now: it is not shown again. To revoke it: almanac token revoke " + token.id() + " "
                     + (tenant == null ? "--all-tenants" : tenant));
+            return Exit.OK;
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "List the tokens that are not revoked.",
+            footer = {"  almanac token list", "  almanac token list acme"})
+    static final class ListTokens extends ClientCommand {
+        @Parameters(arity = "0..1", paramLabel = "TENANT", description = "Only this tenant's.")
+        @Nullable
+        String tenant;
+
+        @Mixin
+        Listing listing = new Listing();
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            String only = tenant;
+            return listing.print(
+                    output,
+                    "tokens",
+                    paging -> only == null ? almanac.allTokens(paging) : almanac.tokens(only, paging));
+        }
+    }
+
+    @Command(
+            name = "resume",
+            description = {
+                "Let the tokens that a recovery suspended work again.",
+                "First revoke those that had been revoked after the backup."
+            },
+            footer = {"  almanac token resume", "  almanac token resume ID"})
+    static final class ResumeTokens extends ClientCommand {
+        @Parameters(paramLabel = "ID", description = "Only these. Default: all.")
+        List<String> ids = List.of();
+
+        @Override
+        protected Exit run(Almanac almanac) {
+            int resumed = ids.isEmpty() ? almanac.resumeTokens() : almanac.resumeTokens(ids);
+            output.result(Map.of("resumed", resumed), () -> "Resumed " + Text.count(resumed, "token") + ".");
             return Exit.OK;
         }
     }

@@ -35,10 +35,15 @@ public final class BackupCommand implements Callable<Integer> {
     @Mixin
     ClusterFolder folder = new ClusterFolder();
 
-    @Option(names = "--keep", paramLabel = "N", description = "Afterwards, delete all but this cluster's newest N backups there. Other clusters' stay.")
+    @Option(
+            names = "--keep",
+            paramLabel = "N",
+            description = "Afterwards, delete all but this cluster's newest N backups there. Other clusters' stay.")
     int keep = Integer.MAX_VALUE;
 
-    @Option(names = "--verify", description = "Make no backup. Check every byte of each cluster's newest, or of the one named.")
+    @Option(
+            names = "--verify",
+            description = "Make no backup. Check every byte of each cluster's newest, or of the one named.")
     boolean verify;
 
     @Mixin

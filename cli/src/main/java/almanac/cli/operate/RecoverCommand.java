@@ -1,17 +1,17 @@
 package almanac.cli.operate;
 
-import almanac.cli.terminal.Failure;
-import almanac.server.config.ClusterConfig;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
 import almanac.cli.terminal.Exit;
+import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.Text;
 import almanac.engine.Role;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
+import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -83,19 +83,26 @@ public final class RecoverCommand implements Callable<Integer> {
                         + " to every machine again, and start all nodes. Don't format any.";
         output.result(
                 Map.of(
-                        "dir", dir.toString(),
-                        "url", url,
-                        "file", result.file().toString(),
-                        "time", time,
-                        "tables", result.tables(),
-                        "version", result.version(),
-"suspended_tokens", result.suspendedTokens()),
+                        "dir",
+                        dir.toString(),
+                        "url",
+                        url,
+                        "file",
+                        result.file().toString(),
+                        "time",
+                        time,
+                        "tables",
+                        result.tables(),
+                        "version",
+                        result.version(),
+                        "suspended_tokens",
+                        result.suspendedTokens()),
                 () -> "Recovered %s as of %s. They go on from version %d.%n%s"
                         .formatted(Text.count(result.tables(), "table"), time, result.version(), next));
         output.remark("The admin token is new: it is in " + dir.resolve("admin.token") + ".");
         if (result.suspendedTokens() > 0) {
             output.remark("Suspended: " + Text.count(result.suspendedTokens(), "token")
-                    + ", since the backup doesn't know which were revoked after it. See them with `almanac token list --all`,"
+                    + ", since the backup doesn't know which were revoked after it. See them with `almanac token list`,"
                     + " revoke those, then run: almanac token resume --dir " + dir);
         }
         return Exit.OK.code();

@@ -1,7 +1,5 @@
 package almanac.server.backup;
 
-import java.util.Arrays;
-import almanac.engine.catalog.Identity;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.catalog.Claims;
@@ -9,6 +7,7 @@ import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Hold;
 import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.port.MissingObjectException;
@@ -35,6 +34,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +117,8 @@ public final class Backup {
             return (recovered == null || entry.revision() >= recovered.version())
                     && BackupFile.headerOf(entry.file()).records().entrySet().stream()
                             .filter(record -> record.getKey().startsWith("tenant/"))
-                            .allMatch(tenant -> Arrays.equals(tenant.getValue(), records.values().get(tenant.getKey())));
+                            .allMatch(tenant -> Arrays.equals(
+                                    tenant.getValue(), records.values().get(tenant.getKey())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -49,7 +49,8 @@ final class RecoveredRecords {
     long suspendedTokens() {
         return records.entrySet().stream()
                 .filter(record -> record.getKey().startsWith(Token.FAMILY.prefix()))
-                .filter(record -> Token.FAMILY.decoder().apply(record.getValue()).isSuspended())
+                .filter(record ->
+                        Token.FAMILY.decoder().apply(record.getValue()).isSuspended())
                 .count();
     }
 

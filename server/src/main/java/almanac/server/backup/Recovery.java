@@ -1,14 +1,11 @@
 package almanac.server.backup;
 
-import java.util.stream.Collectors;
-import almanac.server.store.Disk;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.mapConcurrent;
 
 import almanac.engine.Role;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
-import almanac.engine.catalog.Recovered;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.storage.ObjectNames;
@@ -25,6 +22,7 @@ import almanac.server.node.Patiently;
 import almanac.server.pointer.PointerService;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -36,7 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Fills a new cluster from a backup: first its store, and last its pointer nodes' folders, without which it can't start.
@@ -84,9 +82,10 @@ public final class Recovery {
             newest.add(new Recovery(entry.file()));
         }
         if (!shelf.unreadable().isEmpty()) {
-            throw new BackupException(shelf.unreadable().getFirst() + " is damaged or of a later release, and may be the"
-                    + " newest. Move it away, or name the file that you mean."
-                    + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
+            throw new BackupException(
+                    shelf.unreadable().getFirst() + " is damaged or of a later release, and may be the"
+                            + " newest. Move it away, or name the file that you mean."
+                            + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
         }
         if (newest.isEmpty()) {
             throw new BackupException(path + " holds no complete backup. Name the folder that `almanac backup` wrote");
@@ -171,7 +170,10 @@ public final class Recovery {
         try (BackupFile.Reader reader = new BackupFile.Reader(file)) {
             reader.tables().forEach(table -> {
                 objects.addAll(table.objects());
-                records.addTable(table.name(), place(table, version, segments), table.snapshot().version());
+                records.addTable(
+                        table.name(),
+                        place(table, version, segments),
+                        table.snapshot().version());
                 segments.saveIfFull();
                 tally.addTable();
             });

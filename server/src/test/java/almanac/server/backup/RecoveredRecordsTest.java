@@ -35,6 +35,9 @@ class RecoveredRecordsTest {
     }
 
     private static List<Gap> gaps(Map<String, byte[]> records, String table) {
-        return LostVersions.FAMILY.decoder().apply(records.get(LostVersions.FAMILY.key(table))).gaps();
+        return LostVersions.FAMILY
+                .decoder()
+                .apply(records.get(LostVersions.FAMILY.key(table)))
+                .gaps();
     }
 }

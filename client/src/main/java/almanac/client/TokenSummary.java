@@ -1,0 +1,34 @@
+package almanac.client;
+
+import java.util.Optional;
+import tools.jackson.databind.JsonNode;
+
+/** A token as a listing shows it, which is without its secret. */
+public record TokenSummary(JsonNode json) implements Reply {
+    public String id() {
+        return json.required("id").asString();
+    }
+
+    public Optional<String> name() {
+        return json.path("name").stringValueOpt();
+    }
+
+    /** Empty for a token that covers every tenant. */
+    public Optional<String> tenant() {
+        return json.path("tenant").stringValueOpt();
+    }
+
+    public String access() {
+        return json.required("access").asString();
+    }
+
+    /** Empty for a token of release 0.1.0. */
+    public Optional<String> created() {
+        return json.path("created").stringValueOpt();
+    }
+
+    /** True from a recovery until {@link Almanac#resumeTokens()}. */
+    public boolean suspended() {
+        return json.required("suspended").asBoolean();
+    }
+}
