@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.Installation.Result;
 import almanac.cli.Installation.Running;
 import almanac.cli.terminal.Exit;
+import com.github.luben.zstd.Zstd;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
@@ -42,6 +44,21 @@ class UploadTest {
                 .json();
         assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
         assertThat(almanac.ok("get acme/piped k0 k99999 --column note").out()).isEqualTo(NOTE + "\n" + NOTE + "\n");
+    }
+
+    @Test
+    void aFileInPartsIsReadWithItsOptionsAsItWouldBeWhole() throws Exception {
+        String feed = FILE.replace("sku,note\r\n", "Feed\n# notes\n")
+                .replace("\"\"", "\\\"")
+                .replace(",\"a", " , \"a");
+        Files.write(almanac.home().resolve("feed.zst"), Zstd.compress(feed.getBytes(StandardCharsets.UTF_8)));
+        String options = " --columns sku,note --skip-lines 1 --comment=# --escape backslash --trim=true --json";
+        for (String source : List.of("feed.zst", "- --part-size 1 < feed.zst")) {
+            JsonNode result = almanac.ok("upload acme/feed " + source + options).json();
+            assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
+            assertThat(almanac.ok("get acme/feed k0 k99999 --column note").out())
+                    .isEqualTo(NOTE + "\n" + NOTE + "\n");
+        }
     }
 
     @Test

@@ -21,12 +21,12 @@ public final class Csv {
     }
 
     private final Origin origin;
-    private final boolean gzipped;
+    private final String encoding;
     private final LongConsumer progress;
 
-    private Csv(Origin origin, boolean gzipped, LongConsumer progress) {
+    private Csv(Origin origin, String encoding, LongConsumer progress) {
         this.origin = origin;
-        this.gzipped = gzipped;
+        this.encoding = encoding;
         this.progress = progress;
     }
 
@@ -58,17 +58,22 @@ public final class Csv {
     }
 
     private static Csv from(Origin origin) {
-        return new Csv(origin, false, sent -> {});
+        return new Csv(origin, "", sent -> {});
     }
 
     /** Declares that the bytes are gzip-compressed already. */
     public Csv gzipped() {
-        return new Csv(origin, true, progress);
+        return new Csv(origin, "gzip", progress);
+    }
+
+    /** Declares that the bytes are zstd-compressed already. */
+    public Csv zstdCompressed() {
+        return new Csv(origin, "zstd", progress);
     }
 
     /** @param sentBytes is told, on another thread, how far the current attempt has come */
     public Csv reportingTo(LongConsumer sentBytes) {
-        return new Csv(origin, gzipped, sentBytes);
+        return new Csv(origin, encoding, sentBytes);
     }
 
     Call applyTo(Call call) {
@@ -80,7 +85,7 @@ public final class Csv {
         }
         content.crc32c().ifPresent(crc -> call.header("Content-Digest", digest(crc)));
         call.body("text/csv", new Payload(content, progress)).lengthy();
-        return gzipped ? call.header("Content-Encoding", "gzip") : call;
+        return encoding.isEmpty() ? call : call.header("Content-Encoding", encoding);
     }
 
     /** As RFC 9530 writes it. */

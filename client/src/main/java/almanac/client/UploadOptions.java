@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The options of an upload or a restore. Immutable: start from {@link #DEFAULT}. */
 public final class UploadOptions {
@@ -101,6 +102,45 @@ public final class UploadOptions {
 
     public UploadOptions charset(String charset) {
         return with("charset", charset);
+    }
+
+    /** The file has no header, and these are its columns. */
+    public UploadOptions columns(List<String> names) {
+        return with(
+                "columns",
+                names.stream()
+                        .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+                        .collect(Collectors.joining(",")));
+    }
+
+    /** The number of lines above the header. 0 says that the first line is the header, whatever it looks like. */
+    public UploadOptions skipLines(int lines) {
+        return with("skip_lines", lines);
+    }
+
+    /** Leaves out the lines that start with {@code mark}, such as {@code #}. */
+    public UploadOptions comment(String mark) {
+        return with("comment", mark);
+    }
+
+    /** Whether a backslash escapes a quote, a separator, a line break or another backslash. */
+    public UploadOptions backslashEscapes(boolean escapes) {
+        return with("escape", escapes ? "backslash" : "none");
+    }
+
+    /** Whether quotes are plain text, rather than enclosing cells. */
+    public UploadOptions quotesAreText(boolean text) {
+        return with("quote", text ? "none" : "double");
+    }
+
+    /** Whether spaces around cells are padding, rather than part of the values. */
+    public UploadOptions trim(boolean trim) {
+        return with("trim", trim);
+    }
+
+    /** Whether a repeated header, dashes under it and a count of rows are left out, rather than being rows. */
+    public UploadOptions skipReportLines(boolean skip) {
+        return with("report_lines", skip ? "skip" : "keep");
     }
 
     /** Sets an option by its name in the HTTP API. */

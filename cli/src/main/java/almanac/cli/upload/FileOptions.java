@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** The API's options of an upload. */
 final class FileOptions {
     private static final Pattern API_SPELLING = Pattern.compile(
-            "(?<= )(base|on_conflict|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key)=");
+            "(?<= )(base|on_conflict|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key"
+                    + "|columns|skip_lines|comment|escape|quote|trim|report_lines)=");
 
     @Mixin
     BaseOptions base = new BaseOptions();
@@ -58,6 +59,9 @@ final class FileOptions {
     @Nullable
     String charset;
 
+    @Mixin
+    LayoutOptions layout = new LayoutOptions();
+
     /** The options that were given, by their names in the API. */
     Map<String, String> query() {
         Map<String, String> query = base.query();
@@ -70,6 +74,7 @@ final class FileOptions {
         put(query, "allow_schema_change", allowSchemaChange ? "true" : null);
         put(query, "delimiter", delimiter);
         put(query, "charset", charset);
+        query.putAll(layout.query());
         return query;
     }
 
@@ -82,7 +87,7 @@ final class FileOptions {
     /** Rewrites a cure such as {@code allow_empty=true} so that it can be pasted into the command. */
     static String inCommandLineTerms(String message) {
         return API_SPELLING
-                .matcher(message)
+                .matcher(message.replace(" (%23 in a URL)", ""))
                 .replaceAll(option -> "--" + option.group(1).replace('_', '-') + "=");
     }
 }

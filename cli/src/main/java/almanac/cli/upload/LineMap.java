@@ -38,8 +38,15 @@ final class LineMap {
         // A repeated key's message names an earlier row of the same part, and any other the header.
         cause = error.has("key")
                 ? LINE.matcher(cause).replaceFirst(found -> "line " + fileLine(part, Long.parseLong(found.group(1))))
-                : cause.replaceAll("\\bline " + HEADER_LINE + "\\b", "line " + header.line());
+                : inFileTerms(cause);
         return error.put("line", line).put("part", 1).put("message", "Line " + line + ": " + cause);
+    }
+
+    private String inFileTerms(String cause) {
+        return header.line() == 0
+                ? cause.replace("the header on line " + HEADER_LINE + " has", "columns= names")
+                        .replaceAll(" If line \\d+ is a title.*", "")
+                : cause.replaceAll("\\bline " + HEADER_LINE + "\\b", "line " + header.line());
     }
 
     private long fileLine(int part, long inPart) {

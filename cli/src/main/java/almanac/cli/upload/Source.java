@@ -2,6 +2,8 @@ package almanac.cli.upload;
 
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
+import almanac.engine.port.Encoding;
+import almanac.server.csv.OtherFormats;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an upload reads: a file, which a later run can read again, or a pipe, which it can't. */
 final class Source implements AutoCloseable {
+    private static final int MAGIC_BYTES = 4;
+
     private final String name;
     private final PushbackInputStream stream;
     private final @Nullable Path file;
@@ -24,7 +28,7 @@ final class Source implements AutoCloseable {
 
     private Source(String name, InputStream stream, @Nullable Path file) throws IOException {
         this.name = name;
-        this.stream = new PushbackInputStream(stream, 2);
+        this.stream = new PushbackInputStream(stream, MAGIC_BYTES);
         this.file = file;
         this.identity = identify();
     }
@@ -82,10 +86,10 @@ final class Source implements AutoCloseable {
     }
 
     /** Ask before reading. */
-    boolean isGzip() throws IOException {
-        byte[] start = stream.readNBytes(2);
+    Encoding.Compression compression() throws IOException {
+        byte[] start = stream.readNBytes(MAGIC_BYTES);
         stream.unread(start);
-        return start.length == 2 && start[0] == 0x1f && start[1] == (byte) 0x8b;
+        return OtherFormats.compression(start);
     }
 
     /** Stays the same only while the file is untouched: unlike the time of modification, ctime can't be set back. */

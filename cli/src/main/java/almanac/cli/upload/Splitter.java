@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +41,15 @@ final class Splitter implements AutoCloseable {
         this.partBytes = partBytes;
         this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
         this.text = new TextInput(dialect, Limits.UPLOAD_BYTES);
-        HeaderSearch search = new HeaderSearch(dialect.delimiter(), 1);
+        HeaderSearch search = new HeaderSearch(dialect, 1);
         Header found = null;
         while (found == null) {
             found = search.add(read(), text.ended());
         }
         this.header = found;
-        this.top = top(found);
+        this.top = found.topOfPart().getBytes(UTF_8);
         this.cutter = new RecordCutter(found);
-        cutter.add(search.rest());
+        cutter.add(search.rest(), text.ended());
     }
 
     /** The next part, or null after the last. A file with no rows still has one. */
@@ -60,7 +59,7 @@ final class Splitter implements AutoCloseable {
             return null;
         }
         while (!text.ended() && !cutter.overflowed() && cutter.readyBytes() < partBytes) {
-            cutter.add(read());
+            cutter.add(read(), text.ended());
         }
         // An endless row goes to the server as it is, to be refused there with its line.
         finished = text.ended() || cutter.overflowed();
@@ -88,16 +87,6 @@ final class Splitter implements AutoCloseable {
         textBytes += next.length();
         expansion = (double) textBytes / Math.max(1, sourceBytes);
         return next;
-    }
-
-    /** Spells out what the whole file's top settled, which the rows of one part might not. */
-    private static byte[] top(Header header) {
-        String separator = Character.toString(header.separator());
-        String names = header.names().stream()
-                .map(name -> '"' + name.replace("\"", "\"\"") + '"')
-                .collect(Collectors.joining(separator));
-        String unnamed = separator.repeat(header.width() - header.names().size());
-        return ("sep=" + separator + "\n" + names + unnamed + "\n").getBytes(UTF_8);
     }
 
     @Override

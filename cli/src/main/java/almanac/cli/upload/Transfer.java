@@ -11,11 +11,11 @@ import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
 import almanac.engine.AlmanacException;
 import almanac.engine.Problem;
-import almanac.engine.port.CsvLayout;
-import almanac.engine.port.Encoding;
 import almanac.engine.port.RowSorter.Dialect;
 import almanac.server.csv.CsvFault;
+import almanac.server.http.CsvRequest;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -48,14 +48,21 @@ final class Transfer {
             double sizeBytes = file.sizeBytes();
             progress.show(() -> meter.line(sizeBytes));
             Csv body = meter.body(file::reopen, 1);
-            return table.replace(file.isGzip() ? body.gzipped() : body, BaseOptions.toClient(query, idempotencyKey));
+            Csv labelled = switch (file.compression()) {
+                case NONE -> body;
+                case GZIP -> body.gzipped();
+                case ZSTD -> body.zstdCompressed();
+            };
+            return table.replace(labelled, BaseOptions.toClient(query, idempotencyKey));
         }
     }
 
     /** Comes before any reading, so that edits made while a slow pipe fills count as newer than the file. */
     Upload open(String idempotencyKey) {
         Map<String, String> ofParts = new TreeMap<>(query);
-        ofParts.remove("charset");
+        // The splitter applies these. Each part is then RFC 4180 in UTF-8, with a sep= line above its header.
+        ofParts.keySet().removeAll(List.of("charset", "columns", "comment", "escape", "quote"));
+        ofParts.put("skip_lines", "1");
         return table.openUpload(BaseOptions.toClient(ofParts, idempotencyKey));
     }
 
@@ -74,8 +81,8 @@ final class Transfer {
             } catch (RefusedException refused) {
                 throw new Failure(Exit.of(refused), lines.relocate(Failure.errorOf(refused)));
             }
-        } catch (CsvFault brokenGzip) {
-            throw refusal("invalid_csv", "the gzip data is damaged or cut short. Zip the file again.");
+        } catch (CsvFault flaw) {
+            throw refusal("invalid_csv", String.valueOf(flaw.getMessage()));
         } catch (AlmanacException flaw) {
             Problem problem = flaw.problem();
             ObjectNode error = JsonMapper.shared().valueToTree(problem.details());
@@ -109,12 +116,7 @@ final class Transfer {
     }
 
     private Splitter split() throws IOException {
-        Dialect dialect = new Dialect(
-                new Encoding(
-                        source.isGzip() ? Encoding.Compression.GZIP : Encoding.Compression.NONE, query.get("charset")),
-                query.get("delimiter"),
-                CsvLayout.UNSTATED,
-                false);
+        Dialect dialect = CsvRequest.dialect(query, source.compression());
         return new Splitter(source.stream(), dialect, pace.partBytes());
     }
 

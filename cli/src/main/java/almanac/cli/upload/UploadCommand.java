@@ -43,7 +43,7 @@ import tools.jackson.databind.node.ObjectNode;
             "  almanac upload acme/prices prices.v455.csv --base 455 --on-conflict rebase"
         })
 public final class UploadCommand extends TableCommand {
-    @Parameters(index = "1", paramLabel = "FILE", description = "CSV, plain or gzipped. - is standard input.")
+    @Parameters(index = "1", paramLabel = "FILE", description = "CSV: plain, gzip or zstd. - is standard input.")
     Path file = Path.of("-");
 
     @Mixin

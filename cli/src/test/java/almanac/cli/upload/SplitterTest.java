@@ -64,7 +64,7 @@ class SplitterTest {
     @Test
     void aFileWithNoRowsIsOnePart() throws IOException {
         try (Splitter splitter = splitter("sku,price".getBytes(UTF_8), false)) {
-            assertThat(text(splitter.next())).isEqualTo("sep=,\n\"sku\",\"price\"\n");
+            assertThat(text(splitter.next())).isEqualTo("sep=,\nsku,price\n\n");
             assertThat(splitter.next()).isNull();
         }
     }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.format.Decoder;
 import almanac.format.Encoder;
 import almanac.format.Schema;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Writes a table as UTF-8 CSV that uploads back unchanged. It quotes all that a reader could take for something else. */
 public final class CsvExport {
@@ -23,12 +25,13 @@ public final class CsvExport {
     private CsvExport() {}
 
     public static byte[] header(Schema schema) {
-        Encoder out = new Encoder();
-        for (int column = 0; column < schema.columns().size(); column++) {
-            String name = schema.columns().get(column);
-            boolean looksLikePreamble = name.startsWith("\uFEFF") || name.regionMatches(true, 0, "sep=", 0, 4);
-            cell(out, name.getBytes(UTF_8), looksLikePreamble);
-            endCell(out, schema, column);
+        List<String> names = schema.columns();
+        Slice line = line(names, COMMA[0]);
+        Encoder out = new Encoder().raw(line.array(), 0, line.length()).raw(LINE_BREAK, 0, 1);
+        if (names.size() == 1
+                && Separators.USUAL.chars().anyMatch(usual -> Sample.looksLikeHeader(names.getFirst(), (char) usual))) {
+            // Sets it apart from a file of several columns whose whole lines were quoted.
+            out.raw(LINE_BREAK, 0, 1);
         }
         return out.toBytes();
     }
@@ -36,14 +39,59 @@ public final class CsvExport {
     /** One line for each key, whose cells are in stored form. */
     public static byte[] rows(Schema schema, List<byte[]> keys, List<byte[]> cells) {
         Encoder out = new Encoder(32 * keys.size());
+        byte[][] names =
+                schema.columns().stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
+        byte[][] values = new byte[names.length][];
         for (int row = 0; row < keys.size(); row++) {
             Decoder stored = new Decoder(cells.get(row));
-            for (int column = 0; column < schema.columns().size(); column++) {
-                cell(out, column == schema.keyIndex() ? keys.get(row) : stored.bytes(), false);
+            for (int column = 0; column < values.length; column++) {
+                values[column] = column == schema.keyIndex() ? keys.get(row) : stored.bytes();
+            }
+            boolean likeHeader = Arrays.equals(values[0], names[0]) && Arrays.deepEquals(values, names);
+            for (int column = 0; column < values.length; column++) {
+                cell(out, values[column], likeHeader || (column == 0 && ReportLines.mayStartWith(values[0])));
                 endCell(out, schema, column);
             }
         }
         return out.toBytes();
+    }
+
+    /** A header without its line break. */
+    static Slice line(List<String> names, byte separator) {
+        Encoder out = new Encoder();
+        for (int column = 0; column < names.size(); column++) {
+            out.raw(new byte[] {separator}, 0, Math.min(column, 1));
+            String name = names.get(column);
+            cell(out, name.getBytes(UTF_8), name.indexOf(separator) >= 0 || misleads(names, column));
+        }
+        return Slice.of(out.toBytes());
+    }
+
+    static boolean quotesAll(List<String> names) {
+        return IntStream.range(0, names.size())
+                .allMatch(column ->
+                        misleads(names, column) || needsQuotes(names.get(column).getBytes(UTF_8)));
+    }
+
+    /** Whether the name, unquoted, could make the header look like something else. */
+    private static boolean misleads(List<String> names, int column) {
+        String name = names.get(column);
+        if (new Cell(name, false).kind() != null && !(column > 0 && Sample.isYear(name))) {
+            return true;
+        }
+        return column == 0
+                && (name.startsWith("\uFEFF")
+                        || name.regionMatches(true, 0, "sep=", 0, 4)
+                        || Preamble.mayBeComment(name, names.size())
+                        || OtherFormats.mayStartWith(name));
+    }
+
+    private static boolean needsQuotes(byte[] value) {
+        boolean quote = value.length > 0 && (value[0] == ' ' || value[value.length - 1] == ' ');
+        for (byte next : value) {
+            quote |= NEEDS_QUOTES[next & 0xff];
+        }
+        return quote;
     }
 
     private static void endCell(Encoder out, Schema schema, int column) {
@@ -51,11 +99,7 @@ public final class CsvExport {
     }
 
     private static void cell(Encoder out, byte[] value, boolean alwaysQuote) {
-        boolean quote = alwaysQuote || (value.length > 0 && (value[0] == ' ' || value[value.length - 1] == ' '));
-        for (byte next : value) {
-            quote |= NEEDS_QUOTES[next & 0xff];
-        }
-        if (!quote) {
+        if (!alwaysQuote && !needsQuotes(value)) {
             out.raw(value, 0, value.length);
             return;
         }

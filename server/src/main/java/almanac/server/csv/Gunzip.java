@@ -5,9 +5,8 @@ import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 
 /** Unzips gzip members (RFC 1952) as their bytes are handed in. {@code GZIPInputStream} would hold a thread instead. */
-final class Gunzip implements AutoCloseable {
+final class Gunzip implements Unzipper {
     private static final int MAGIC_AND_DEFLATE = 0x088b1f;
-    private static final int OUTPUT_BYTES = 128 << 10;
 
     /** The parts of a member in order, each with its fixed size and the header flag that it depends on, if any. */
     private enum Field {
@@ -40,14 +39,16 @@ final class Gunzip implements AutoCloseable {
     private int flags;
     private int extraBytes;
     private boolean damaged;
+    private boolean afterMember;
 
-    /** Call only after {@link #poll} came back empty. */
-    void feed(byte[] piece) {
+    @Override
+    public void feed(byte[] piece) {
         input = Slice.of(piece);
     }
 
-    /** The next unzipped bytes, or none if more input is needed. All that precedes a flaw comes out before it. */
-    Slice poll() {
+    /** All that precedes a flaw comes out before it. */
+    @Override
+    public Slice poll() {
         while (!damaged) {
             if (field == Field.DATA) {
                 Slice output = inflate();
@@ -64,7 +65,8 @@ final class Gunzip implements AutoCloseable {
         throw new CsvFault(0, "the body is not valid gzip. Zip the file again, or leave out Content-Encoding: gzip.");
     }
 
-    void end() {
+    @Override
+    public void end() {
         if (field != Field.MAGIC || fieldBytes > 0) {
             throw new CsvFault(0, "the gzip data stops before its end. Send the whole file.");
         }
@@ -96,6 +98,10 @@ final class Gunzip implements AutoCloseable {
     }
 
     private void frame(int next) {
+        if (next == 0 && afterMember && field == Field.MAGIC && fieldBytes == 0) {
+            // Tapes and some writers fill the last block with zeros.
+            return;
+        }
         value |= (long) next << (8 * fieldBytes++);
         boolean complete = switch (field) {
             case NAME, COMMENT -> next == 0;
@@ -111,6 +117,7 @@ final class Gunzip implements AutoCloseable {
             case EXTRA_LENGTH -> extraBytes = (int) value;
             case TRAILER -> {
                 damaged = value != (inflater.getBytesWritten() << 32 | checksum.getValue());
+                afterMember = true;
                 inflater.reset();
                 checksum.reset();
             }

@@ -1,12 +1,35 @@
 package almanac.server.csv;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the top of a file says about its rows.
  *
  * @param width the header's cells, counting the empty ones that a spreadsheet leaves after the last name
- * @param line the line that holds the names
+ * @param line the line that holds the names, or 0 if the client gave them
  * @param firstRowLine the line after them
+ * @param unfitKeys by column, why it can't be the key
  */
-public record Header(List<String> names, int width, byte separator, int line, int firstRowLine) {}
+public record Header(
+        List<String> names,
+        int width,
+        byte separator,
+        int line,
+        int firstRowLine,
+        Syntax syntax,
+        ReportLines reportLines,
+        Map<Integer, CsvFault> unfitKeys) {
+
+    public void checkKey(int column, int part) {
+        CsvFault fault = unfitKeys.get(column);
+        if (fault != null) {
+            throw fault.locate(part, 1);
+        }
+    }
+
+    /** The top of a file that holds some of these rows, as {@link RecordCutter} gives them. Its header is on line 2. */
+    public String topOfPart() {
+        return "sep=" + (char) separator + "\n" + reportLines.top();
+    }
+}

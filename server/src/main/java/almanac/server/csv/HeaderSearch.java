@@ -1,72 +1,63 @@
 package almanac.server.csv;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.RowSorter.Dialect;
 import almanac.format.Encoder;
-import almanac.format.Schema;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the header and the separator, past a {@code sep=} line, blank rows and a title. It never guesses. */
+/**
+ * Finds the header and the separator from the first rows of a file. Where they are in doubt it refuses the file, and
+ * names the option that settles it either way. The outcome doesn't depend on how the text is cut into pieces.
+ */
 public final class HeaderSearch {
-    private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)sep=(.)[,;\t| ]*[\r\n]*");
+    /** What Excel and Windows PowerShell write above a header. */
+    private static final Pattern PROLOGUE = Pattern.compile(
+            "[,;\t| \r\n]*+(?:(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*|#TYPE [\\w.+`]+)(?=[\r\n]|$)");
+
     private static final int WINDOW_BYTES = RecordScanner.RECORD_TEXT_BYTES;
-    /** How many rows are looked at to tell a title from the header of a single column. */
-    private static final int SAMPLE_ROWS = 12;
-    /** A spreadsheet's width, all of which it may save as empty cells. */
-    private static final int HEADER_CELLS = 1 << 14;
 
     private final int part;
-    private final boolean separatorGiven;
+    private final Dialect dialect;
+    private final CsvLayout layout;
+    private final Syntax syntax;
+    private final @Nullable List<String> givenNames;
     private final Encoder text = new Encoder();
-    private final List<TopRow> rows = new ArrayList<>();
     private String possible;
-    private int position;
-    private int line = 1;
+    private boolean separatorKnown;
+    private boolean mayWait;
     private int nextAttemptBytes;
     private int rowsStart;
 
-    public HeaderSearch(@Nullable String delimiter, int part) {
+    public HeaderSearch(Dialect dialect, int part) {
         this.part = part;
-        possible = Separators.allowedBy(delimiter);
-        separatorGiven = delimiter != null;
+        this.dialect = dialect;
+        layout = dialect.layout();
+        syntax = Syntax.of(layout);
+        givenNames = layout.columns() == null ? null : ColumnNames.ofOption(layout.columns());
+        possible = Separators.allowedBy(dialect.delimiter());
     }
 
     /** Takes more text, and returns the header as soon as it is certain. */
     public @Nullable Header add(Slice next, boolean last) {
         text.raw(next.array(), next.from(), next.length());
         boolean overflowed = text.size() > WINDOW_BYTES;
-        if (text.size() < nextAttemptBytes && !last && !overflowed) {
+        mayWait = !last && !overflowed;
+        if (mayWait && text.size() < nextAttemptBytes) {
             return null;
         }
-        readRows(last && !overflowed);
-        boolean sampled = last || overflowed || rows.size() == SAMPLE_ROWS;
-        if (rows.isEmpty() && sampled) {
-            throw overflowed
-                    ? invalid(
-                            line,
-                            "no header ends within the limit of " + (WINDOW_BYTES >> 20)
-                                    + " MiB. Look there for an unclosed quote or missing line breaks.")
-                    : ErrorCode.EMPTY_UPLOAD
-                            .because("The file is empty. Its first line must name the columns.")
-                            .with("part", part);
+        // Each attempt starts over, so a long top is read again only each time that it has grown by half.
+        nextAttemptBytes = text.size() + text.size() / 2;
+        try {
+            return search(
+                    new Top(new Slice(text.array(), 0, Math.min(text.size(), WINDOW_BYTES)), 1, last && !overflowed));
+        } catch (CsvFault fault) {
+            throw fault.locate(part, 1);
         }
-        if (rows.isEmpty() || (rows.getFirst().filled() == 1 && !sampled)) {
-            // A long unfinished record is read again only each time that it has doubled.
-            int unfinished = text.size() - position;
-            nextAttemptBytes = unfinished < 1 << 10 ? 0 : text.size() + unfinished;
-            return null;
-        }
-        return header(headerRow());
     }
 
     /** The text that came in after the header. */
@@ -74,122 +65,133 @@ public final class HeaderSearch {
         return new Slice(text.array(), rowsStart, text.size());
     }
 
-    private void readRows(boolean endsFile) {
-        int end = Math.min(text.size(), WINDOW_BYTES);
-        while (rows.size() < SAMPLE_ROWS) {
-            TopRow row = TopRow.read(new Slice(text.array(), position, end), line, possible, endsFile);
-            if (row == null) {
-                return;
-            }
-            position = row.text().to();
-            line += row.lines();
-            if (row.filled() > 0 && !(rows.isEmpty() && readSeparatorLine(row.text()))) {
-                rows.add(row);
-            }
+    private @Nullable Header search(Top file) {
+        Top top = skipPrologue(file);
+        List<TopRow> rows = top.sample(syntax, possible, mayWait);
+        if (rows == null || (mayWait && top.text().length() < OtherFormats.START_BYTES)) {
+            return null;
         }
+        if (guesses()) {
+            OtherFormats.refuseText(top.text());
+        }
+        if (rows.isEmpty() && !top.endsFile()) {
+            throw new CsvFault(
+                    top.line() - 1,
+                    "no header ends within the limit of " + (WINDOW_BYTES >> 20)
+                            + " MiB. Look there for an unclosed quote or missing line breaks.");
+        }
+        if (guesses() && !rows.isEmpty()) {
+            Preamble.refuseComments(rows);
+        }
+        return givenNames == null ? readHeader(top, rows) : supplyHeader(top, rows, givenNames);
     }
 
-    private boolean readSeparatorLine(Slice row) {
-        Matcher match = SEPARATOR_LINE.matcher(new String(row.array(), row.from(), row.length(), ISO_8859_1));
-        if (!match.matches() || !Separators.isPossible(match.group(1).charAt(0))) {
-            return false;
-        }
-        if (!separatorGiven) {
-            possible = match.group(1);
-        }
-        return true;
+    /** A client that says how many lines are above the header has said where it is. */
+    private boolean guesses() {
+        return layout.skipLines() == null;
     }
 
-    /** Rows of one cell above a steady run of wider rows are a title, but only a blank row after them proves it. */
-    private TopRow headerRow() {
-        int wide = 0;
-        while (wide < rows.size() && rows.get(wide).filled() == 1) {
-            wide++;
-        }
-        if (wide == 0 || wide >= rows.size() - 1 || !startsTable(wide)) {
-            return rows.getFirst();
-        }
-        TopRow above = rows.get(wide - 1);
-        TopRow candidate = rows.get(wide);
-        if (candidate.line() > above.line() + above.lines()) {
-            return candidate;
-        }
-        throw invalid(
-                candidate.line(),
-                "this row has several cells, but line " + rows.getFirst().line()
-                        + " has one. If that is a title, remove the rows above the header. If the file has"
-                        + " a single column, quote its values or name a separator that they lack with delimiter=.");
-    }
-
-    private boolean startsTable(int first) {
-        for (char separator : rows.get(first).separators().toCharArray()) {
-            if (rows.stream().skip(first).allMatch(row -> row.separators().indexOf(separator) >= 0)) {
-                return true;
+    private Top skipPrologue(Top file) {
+        possible = Separators.allowedBy(dialect.delimiter());
+        long skipped = layout.skipLines() == null ? 0 : Math.min(layout.skipLines(), WINDOW_BYTES + 1);
+        Matcher prologue =
+                PROLOGUE.matcher(file.text().first(OtherFormats.START_BYTES).latin1());
+        if (prologue.lookingAt() && prologue.end() < OtherFormats.START_BYTES) {
+            skipped = Math.max(skipped, prologue.group().lines().count());
+            if (prologue.group(1) != null && dialect.delimiter() == null) {
+                possible = prologue.group(1);
             }
         }
-        return false;
+        separatorKnown = possible.length() == 1;
+        return file.from(skipped + 1);
     }
 
-    private Header header(TopRow row) {
-        refuseOtherFormats();
-        byte separator = (byte) (row.separators().isEmpty() ? possible : row.separators()).charAt(0);
-        if (row.separators().length() > 1) {
-            List<String> found =
-                    row.separators().chars().mapToObj(Separators::name).toList();
-            throw invalid(
-                    row.line(),
-                    "the header has more than one possible separator (" + String.join(", ", found)
-                            + "). Name the right one, such as delimiter=" + found.getFirst() + ".");
+    private @Nullable Header readHeader(Top top, List<TopRow> rows) {
+        if (rows.isEmpty()) {
+            throw ErrorCode.EMPTY_UPLOAD
+                    .because("The file is empty. Its first line must name the columns.")
+                    .with("part", part);
         }
-        List<String> names;
-        try {
-            names = new ArrayList<>(row.cells(separator, HEADER_CELLS + 1));
-        } catch (CsvFault fault) {
-            throw fault.locate(part, row.line());
+        int index = guesses() ? Preamble.findHeader(rows, separatorKnown) : 0;
+        TopRow row = rows.get(index);
+        byte separator = row.separators().isEmpty() ? (byte) possible.charAt(0) : row.separator();
+        Top body = top.from(row.nextLine());
+        List<TopRow> below = body.sample(syntax, Character.toString(separator), mayWait);
+        if (below == null) {
+            return null;
         }
-        int width = names.size();
-        names.replaceAll(String::strip);
-        while (names.size() > 1 && names.getLast().isEmpty()) {
-            names.removeLast();
+        refuseLostLineBreaks(top, row);
+        if (guesses() && index == 0 && syntax.comment().isEmpty()) {
+            Preamble.refuseWideTitle(rows);
         }
-        if (names.size() > Limits.COLUMNS || width > HEADER_CELLS) {
-            throw invalid(row.line(), "the header is over the limit of " + Limits.COLUMNS + " columns. Remove some.");
+        requireOneSeparator(row, row.separators());
+        List<Cell> cells = row.checkedCells(separator);
+        boolean underlined = !below.isEmpty()
+                && below.getFirst().line() == row.nextLine()
+                && ReportLines.underlines(below.getFirst(), cells, separator, layout.skipReportLines(), syntax.trim());
+        String underline = underlined ? below.removeFirst().content() : "";
+        Sample sample = new Sample(row, cells, below, separator);
+        if (guesses()) {
+            sample.refuseDataAsHeader();
         }
-        checkNames(names, row.line());
-        rowsStart = row.text().to();
-        return new Header(List.copyOf(names), width, separator, row.line(), row.line() + row.lines());
+        if (!separatorKnown) {
+            sample.refuseQuotedRows();
+        }
+        List<String> names = ColumnNames.of(row, cells);
+        ReportLines report = new ReportLines(row.content(), names, underline, layout.skipReportLines());
+        rowsStart = body.text().from();
+        return new Header(names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample));
     }
 
-    private void checkNames(List<String> names, int headerLine) {
-        Set<String> seen = new HashSet<>();
-        for (String name : names) {
-            String column = "column " + (seen.size() + 1) + " of the header";
-            if (name.isEmpty()) {
-                throw invalid(headerLine, column + " has no name. Name it or remove it.");
-            }
-            if (name.getBytes(UTF_8).length > Limits.COLUMN_NAME_BYTES) {
-                throw invalid(
-                        headerLine,
-                        "the name of " + column + " is over the limit of " + Limits.COLUMN_NAME_BYTES
-                                + " bytes. Shorten it.");
-            }
-            if (!seen.add(Schema.fold(name))) {
-                throw invalid(headerLine, column + " repeats the name \"" + name + "\". Rename one of them.");
-            }
+    private @Nullable Header supplyHeader(Top top, List<TopRow> rows, List<String> names) {
+        byte separator = rows.isEmpty() ? (byte) possible.charAt(0) : separatorOf(rows.getFirst(), names.size());
+        List<TopRow> below = top.sample(syntax, Character.toString(separator), mayWait);
+        if (below == null) {
+            return null;
+        }
+        TopRow row = new TopRow(CsvExport.line(names, separator), top.line(), 0, "", names.size());
+        Sample sample = new Sample(row, row.cells(separator), below, separator);
+        ReportLines report = new ReportLines(row.content(), names, "", layout.skipReportLines());
+        rowsStart = top.text().from();
+        return new Header(names, names.size(), separator, 0, top.line(), syntax, report, padding(sample));
+    }
+
+    /** The one that gives the row a cell for each column. */
+    private byte separatorOf(TopRow row, int columns) {
+        if (columns == 1) {
+            return (byte) possible.charAt(0);
+        }
+        StringBuilder fitting = new StringBuilder();
+        row.separators()
+                .chars()
+                .filter(separator -> row.cells((byte) separator).size() == columns)
+                .forEach(fitting::appendCodePoint);
+        requireOneSeparator(row, fitting.toString());
+        return (byte) (fitting + row.separators() + possible).charAt(0);
+    }
+
+    private static void requireOneSeparator(TopRow row, String separators) {
+        if (separators.length() > 1) {
+            List<String> found = separators.chars().mapToObj(Separators::name).toList();
+            throw row.fault("the line has more than one possible separator (" + String.join(", ", found)
+                    + "). Name the right one, such as delimiter=" + found.getFirst() + ".");
         }
     }
 
-    private void refuseOtherFormats() {
-        String start = new String(text.array(), 0, Math.min(4, text.size()), ISO_8859_1);
-        if (start.startsWith("\037\213")) {
-            throw invalid(1, "the file is gzip data. Send it with Content-Encoding: gzip.");
-        }
-        if (start.equals("PK\003\004")) {
-            throw invalid(1, "the file is a zip archive or a workbook. Save the table as CSV and send that.");
+    private void refuseLostLineBreaks(Top top, TopRow row) {
+        if (dialect.needsRows() && top.endsFile() && row.line() == 1 && !row.endsWithLineBreak()) {
+            throw ErrorCode.EMPTY_UPLOAD
+                    .because("The file is a single line without a line break, so it has no rows. curl -d @file removes"
+                            + " line breaks: send the file with curl --data-binary @file.")
+                    .with("part", part);
         }
     }
 
-    private AlmanacException invalid(int at, String message) {
-        return new CsvFault(0, message).locate(part, at);
+    private Map<Integer, CsvFault> padding(Sample sample) {
+        if (layout.trim() != null) {
+            return Map.of();
+        }
+        sample.refusePadding();
+        return sample.paddedColumns();
     }
 }

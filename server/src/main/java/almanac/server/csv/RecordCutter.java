@@ -14,7 +14,11 @@ public final class RecordCutter {
     /** Shorter slices are gathered by copying, and longer ones passed on as they are. */
     private static final int GATHER_BYTES = 32 << 10;
 
+    private static final int TAIL_BYTES = 128;
+
     private final byte separator;
+    private final Rewriter rewriter;
+    private final ReportLines reportLines;
     private List<Slice> whole = new ArrayList<>();
     private int wholeBytes;
     /** The text after {@link #whole}. It starts a record. */
@@ -22,11 +26,28 @@ public final class RecordCutter {
 
     private int uncutBytes;
 
+    /** The last bytes of the text, after the header's line break at first. */
+    private Slice tail = Slice.of(new byte[] {'\n'});
+
     public RecordCutter(Header header) {
         separator = header.separator();
+        rewriter = new Rewriter(header.syntax(), Character.toString(separator));
+        reportLines = header.reportLines();
     }
 
-    public void add(Slice slice) {
+    /** Takes the file's next text, in its own syntax. The chunks are RFC 4180. */
+    public void add(Slice text, boolean last) {
+        Slice standard = rewriter.rewrite(text, last);
+        tail = tail.followedBy(standard.last(TAIL_BYTES)).last(TAIL_BYTES);
+        cut(standard);
+    }
+
+    /** Call after the last text. A {@link CsvFault} counts lines from the end of the file. */
+    public void checkEnd() {
+        reportLines.refuseFooter(tail);
+    }
+
+    private void cut(Slice slice) {
         byte[] text = slice.array();
         int from = slice.from();
         if (slice.length() >= GATHER_BYTES) {

@@ -81,16 +81,17 @@ final class RecordScanner {
             stop = text[at++];
         } while (stop == separator);
         if (at - 1 > validEnd || at - 1 - recordStart > RECORD_TEXT_BYTES || (stop != '\n' && stop != '\r')) {
-            throw faultAt(
-                    at - 1,
-                    stop == 0 || stop == '\n' || stop == '\r'
-                            ? NOT_TEXT
-                            : "text follows a closing quote. Inside a quoted cell, write each quote twice.");
+            throw faultAt(at - 1, stop == 0 || stop == '\n' || stop == '\r' ? NOT_TEXT : afterClosingQuote(at - 1));
         }
         position = stop == '\r' && text[at] == '\n' ? at + 1 : at;
         lines++;
         cells = cell;
         return true;
+    }
+
+    /** Where the next record starts. */
+    int position() {
+        return position;
     }
 
     int cells() {
@@ -108,6 +109,17 @@ final class RecordScanner {
 
     String cell(int index) {
         return new String(text, starts[index], lengths[index], UTF_8);
+    }
+
+    boolean isQuoted(int index) {
+        return starts[index] > recordStart && text[starts[index] - 1] == '"';
+    }
+
+    /** The record's first bytes, some of which unquoting may have moved. */
+    String recordStart() {
+        return new Slice(text, recordStart, Math.min(position, end))
+                .first(1 << 10)
+                .latin1();
     }
 
     /** Whether the record holds only separators, empty cells and unquoted spaces. */
@@ -140,6 +152,22 @@ final class RecordScanner {
             return fault(ROW_TOO_LONG);
         }
         return fault(at > validEnd ? NOT_TEXT : message);
+    }
+
+    private String afterClosingQuote(int at) {
+        int next = at;
+        while (text[next] == ' ' || (text[next] == '\t' && separator != '\t')) {
+            next++;
+        }
+        return text[next] == separator || RecordCutter.isLineBreak(text[next])
+                ? "spaces follow a closing quote. If they are padding, pass trim=true."
+                : "text follows a closing quote. Inside a quoted cell, write each quote twice." + otherQuoting(at);
+    }
+
+    private String otherQuoting(int upTo) {
+        return new Slice(text, recordStart, upTo).latin1().contains("\\\"")
+                ? " If the file puts a backslash before quotes instead, pass escape=backslash."
+                : " If quotes are plain text in this file, pass quote=none.";
     }
 
     private int endOfPlainCell(int start) {
@@ -175,7 +203,10 @@ final class RecordScanner {
             }
             at += Words.firstMarked(marks);
             if (at >= end) {
-                throw faultAt(end, "a quote is never closed. Close it, and write each quote inside the cell twice.");
+                throw faultAt(
+                        end,
+                        "a quote is never closed. Close it, and write each quote inside the cell twice."
+                                + otherQuoting(end));
             }
             byte found = text[at++];
             if (found == '"') {

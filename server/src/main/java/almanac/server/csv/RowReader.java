@@ -29,7 +29,9 @@ public final class RowReader {
     }
 
     private final byte[] text;
+    private final int length;
     private final RecordScanner scanner;
+    private final ReportLines report;
     private final Header header;
     private final int named;
     private final int key;
@@ -42,6 +44,8 @@ public final class RowReader {
     public RowReader(Columns columns, byte[] text, int length) {
         this.text = text;
         header = columns.header();
+        this.length = length;
+        report = header.reportLines();
         named = header.names().size();
         key = columns.key();
         cells = columns.cells();
@@ -52,7 +56,20 @@ public final class RowReader {
 
     /** Moves to the next row that isn't blank, or returns false at the end. */
     public boolean next() {
-        while (scanner.next()) {
+        while (true) {
+            boolean repeatsTop = scanner.position() < length && report.repeatsTop(text, scanner.position(), length);
+            if (!scanner.next()) {
+                return false;
+            }
+            if (repeatsTop) {
+                if (report.skips()) {
+                    continue;
+                }
+                throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
+            }
+            if (scanner.cells() == 1 && report.skips() && isFooter()) {
+                continue;
+            }
             boolean ordinary = scanner.cells() == named && lengths[key] > 0 && (text[starts[key]] & 0xff) > ' ';
             if (!ordinary) {
                 if (scanner.isBlank()) {
@@ -63,7 +80,6 @@ public final class RowReader {
             measure();
             return true;
         }
-        return false;
     }
 
     public int lines() {
@@ -127,13 +143,36 @@ public final class RowReader {
         valueBytes = contentBytes + lengthBytes;
     }
 
+    private boolean isFooter() {
+        return !scanner.isQuoted(0) && ReportLines.isFooter(new Slice(text, starts[0], starts[0] + lengths[0]));
+    }
+
+    /** The likeliest cure for a row with too few or too many cells. */
+    private String cure() {
+        String row = scanner.recordStart();
+        String separator = Character.toString(header.separator());
+        if (row.startsWith("#")) {
+            return "If lines that start with # are comments, pass comment=# (%23 in a URL).";
+        }
+        if (row.contains("\\" + separator)
+                || row.contains("\\\"")
+                || row.stripTrailing().endsWith("\\")) {
+            return "If the file puts a backslash before quotes, separators and line breaks, pass escape=backslash.";
+        }
+        if (row.contains(separator + " \"")) {
+            return "A space before a quote keeps it from counting. If such spaces are padding, pass trim=true.";
+        }
+        return "If the separator is another, pass delimiter=."
+                + (header.line() == 0 ? "" : " If line " + header.line() + " is a title, pass skip_lines=.");
+    }
+
     private void checkShape() {
         int found = scanner.cells();
         if (found < named || found > header.width()) {
-            throw scanner.fault("the row has " + found + (found == 1 ? " cell" : " cells") + ", but the header on line "
-                    + header.line() + " has " + named + ". Give every column a cell, and quote cells that hold a "
-                    + Separators.name(header.separator()) + ". If line " + header.line()
-                    + " is a title, remove it; if the separator is another, pass delimiter=.");
+            String names = header.line() == 0 ? "columns= names " : "the header on line " + header.line() + " has ";
+            throw scanner.fault("the row has " + found + (found == 1 ? " cell" : " cells") + ", but " + names + named
+                    + ". Give every column a cell, and quote cells that hold a " + Separators.name(header.separator())
+                    + ". " + cure());
         }
         for (int cell = named; cell < found; cell++) {
             if (lengths[cell] > 0) {

@@ -31,7 +31,7 @@ final class Separators {
         return separator;
     }
 
-    static boolean isPossible(int character) {
+    private static boolean isPossible(int character) {
         return character > 0
                 && character < 0x80
                 && !Character.isLetterOrDigit(character)

@@ -1,5 +1,9 @@
 package almanac.server.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+
 /** A range of an array that nobody changes. */
 public record Slice(byte[] array, int from, int to) {
     static final Slice EMPTY = of(new byte[0]);
@@ -10,6 +14,24 @@ public record Slice(byte[] array, int from, int to) {
 
     public int length() {
         return to - from;
+    }
+
+    /** A character for each byte. */
+    String latin1() {
+        return new String(array, from, length(), ISO_8859_1);
+    }
+
+    Slice followedBy(Slice next) {
+        if (length() == 0) {
+            return next;
+        }
+        byte[] both = Arrays.copyOfRange(array, from, to + next.length());
+        System.arraycopy(next.array, next.from, both, length(), next.length());
+        return of(both);
+    }
+
+    Slice last(int bytes) {
+        return new Slice(array, Math.max(from, to - bytes), to);
     }
 
     Slice first(int bytes) {

@@ -3,7 +3,7 @@ package almanac.server.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
-import almanac.engine.port.Encoding;
+import almanac.engine.Problem;
 import almanac.engine.port.RowSorter.Dialect;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the pieces of a body and gives its text as UTF-8, not yet validated. For one thread at a time. */
 public final class TextInput implements AutoCloseable {
-    private final @Nullable Gunzip gunzip;
+    private final @Nullable Unzipper unzipper;
     private final Transcoder transcoder;
     private final HashStream128 digest = Hashing.xxh3_128().hashStream();
     private final long limitBytes;
     private Slice plain = Slice.EMPTY;
+    /** The first bytes, until there are enough to tell what the file is. */
+    private @Nullable Slice start = Slice.EMPTY;
+
     private long bytes;
     private boolean bodyEnded;
     private boolean ended;
@@ -27,23 +30,27 @@ public final class TextInput implements AutoCloseable {
     public TextInput(Dialect dialect, long limitBytes) {
         this.limitBytes = limitBytes;
         transcoder = new Transcoder(charset(dialect.encoding().charset()));
-        gunzip = dialect.encoding().compression() == Encoding.Compression.GZIP ? new Gunzip() : null;
+        unzipper = switch (dialect.encoding().compression()) {
+            case NONE -> null;
+            case GZIP -> new Gunzip();
+            case ZSTD -> new Unzstd();
+        };
     }
 
     /** Hands in the body's next piece, after {@link #poll} asked for one. An empty piece ends the body. */
     public void feed(byte[] piece) {
         bodyEnded = piece.length == 0;
-        if (gunzip == null) {
+        if (unzipper == null) {
             plain = Slice.of(piece);
         } else {
-            gunzip.feed(piece);
+            unzipper.feed(piece);
         }
     }
 
     /** The text of up to {@code maxBytes} more of the file, which may be none, or null if a piece is needed. */
     public @Nullable Slice poll(int maxBytes) {
-        if (plain.length() == 0 && gunzip != null) {
-            plain = gunzip.poll();
+        if (plain.length() == 0 && unzipper != null) {
+            plain = unzipper.poll();
         }
         Slice next = plain.first(maxBytes);
         plain = plain.after(next.length());
@@ -51,8 +58,8 @@ public final class TextInput implements AutoCloseable {
             if (!bodyEnded) {
                 return null;
             }
-            if (gunzip != null) {
-                gunzip.end();
+            if (unzipper != null) {
+                unzipper.end();
             }
             ended = true;
         }
@@ -62,7 +69,7 @@ public final class TextInput implements AutoCloseable {
                     "The file is over the limit of " + (limitBytes >> 30) + " GiB, unzipped. Split the table.");
         }
         digest.putBytes(next.array(), next.from(), next.length());
-        Slice text = skipping ? Slice.EMPTY : transcoder.convert(next, ended);
+        Slice text = skipping ? Slice.EMPTY : transcoder.convert(checked(next), ended);
         if (text.length() > 0) {
             insideLine = !RecordCutter.isLineBreak(text.array()[text.to() - 1]);
         }
@@ -96,9 +103,23 @@ public final class TextInput implements AutoCloseable {
     @Override
     public void close() {
         plain = Slice.EMPTY;
-        if (gunzip != null) {
-            gunzip.close();
+        if (unzipper != null) {
+            unzipper.close();
         }
+    }
+
+    private Slice checked(Slice next) {
+        if (start == null) {
+            return next;
+        }
+        Slice gathered = start.followedBy(next);
+        if (gathered.length() < OtherFormats.START_BYTES && !ended) {
+            start = gathered;
+            return Slice.EMPTY;
+        }
+        start = null;
+        OtherFormats.refuseBinary(gathered);
+        return gathered;
     }
 
     private static Charset charset(@Nullable String name) {
@@ -106,7 +127,8 @@ public final class TextInput implements AutoCloseable {
             return name == null ? UTF_8 : Charset.forName(name);
         } catch (IllegalArgumentException e) {
             throw ErrorCode.INVALID_REQUEST.because(
-                    "charset=" + name + " is not a known charset. Use a name such as utf-8, utf-16le or windows-1252.");
+                    "The charset " + Problem.quote(name)
+                            + ", from charset= or Content-Type, is not known. Use a name such as utf-8, utf-16le or windows-1252.");
         }
     }
 }

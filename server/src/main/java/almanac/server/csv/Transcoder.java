@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_32BE;
 import static java.nio.charset.StandardCharsets.UTF_32LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.format.Encoder;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
@@ -39,7 +38,7 @@ final class Transcoder {
     }
 
     Slice convert(Slice next, boolean last) {
-        Slice input = join(undecoded, next);
+        Slice input = undecoded.followedBy(next);
         undecoded = Slice.EMPTY;
         if (decoder == null) {
             if (input.length() < LONGEST_MARK_BYTES && !last) {
@@ -67,19 +66,9 @@ final class Transcoder {
         flawed = with.decode(bytes, chars, last).isError();
         Slice text = Slice.of(chars.flip().toString().getBytes(UTF_8));
         if (flawed) {
-            return join(text, Slice.of(NOT_TEXT));
+            return text.followedBy(Slice.of(NOT_TEXT));
         }
         undecoded = Slice.of(Arrays.copyOfRange(input.array(), bytes.position(), input.to()));
         return text;
-    }
-
-    private static Slice join(Slice first, Slice second) {
-        if (first.length() == 0) {
-            return second;
-        }
-        Encoder both = new Encoder(first.length() + second.length())
-                .raw(first.array(), first.from(), first.length())
-                .raw(second.array(), second.from(), second.length());
-        return Slice.of(both.array());
     }
 }

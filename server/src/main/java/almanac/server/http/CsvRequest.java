@@ -7,14 +7,27 @@ import almanac.engine.Problem;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
+import almanac.engine.port.RowSorter.Dialect;
 import io.netty.handler.codec.http.HttpUtil;
 import io.vertx.core.http.HttpHeaders;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a request's headers and options say about the file in its body. */
-final class CsvRequest {
+public final class CsvRequest {
     private CsvRequest() {}
+
+    /** How the cluster would read a file under these options, for a client that cuts it into parts. */
+    public static Dialect dialect(Map<String, String> options, Encoding.Compression compression) {
+        CsvLayout layout = layout(Fields.ofObject(options, "The options", List.copyOf(options.keySet())));
+        return new Dialect(
+                new Encoding(compression, options.get("charset")),
+                options.get("delimiter"),
+                requireNonNullElse(layout, CsvLayout.UNSTATED),
+                false);
+    }
 
     /** A form's boundary lines would otherwise be read as the file's header and rows. */
     static Body body(Exchange exchange) {

@@ -3,7 +3,6 @@ package almanac.server.http;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
@@ -16,7 +15,6 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -109,16 +107,6 @@ final class Exchange {
     long contentLength() {
         String length = request.getHeader(HttpHeaders.CONTENT_LENGTH);
         return length == null ? -1 : StrictText.number("Content-Length", length, 0, Long.MAX_VALUE);
-    }
-
-    boolean isGzip() {
-        String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
-        return switch (encoding == null ? "identity" : encoding.toLowerCase(Locale.ROOT)) {
-            case "identity" -> false;
-            case "gzip", "x-gzip" -> true;
-            default ->
-                throw ErrorCode.INVALID_REQUEST.because("That Content-Encoding is not supported. Use gzip or none.");
-        };
     }
 
     /** Tells a client that sent {@code Expect: 100-continue} to go ahead. */

@@ -3,6 +3,7 @@ package almanac.server.http;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
+import almanac.engine.port.Encoding;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ final class JsonBody {
         if (exchange.contentLength() > Limits.JSON_BYTES) {
             throw tooLarge();
         }
-        if (exchange.isGzip()) {
+        if (CsvRequest.compression(exchange) != Encoding.Compression.NONE) {
             throw ErrorCode.INVALID_REQUEST.because("Only CSV may be compressed. Send JSON as it is.");
         }
         return new JsonBody(exchange).start();

@@ -63,7 +63,7 @@ final class CsvSource implements RowSorter.Source {
         this.lanes = lanes;
         this.memory = memory;
         this.budget = budget;
-        opening = new HeaderPhase(new HeaderSearch(dialect.delimiter(), part));
+        opening = new HeaderPhase(new HeaderSearch(dialect, part));
         input = new TextInput(dialect, Limits.UPLOAD_BYTES);
     }
 
@@ -86,7 +86,10 @@ final class CsvSource implements RowSorter.Source {
         failOnClose(pipeline.result());
         pipeline.result().whenComplete((_, _) -> close());
         open.whenComplete((_, _) -> lane().execute(rows::release));
-        run(rows, () -> resume(rows));
+        run(rows, () -> {
+            columns.header().checkKey(columns.key(), part);
+            resume(rows);
+        });
         return pipeline.result().thenApply(spill -> spill);
     }
 
@@ -238,9 +241,10 @@ final class CsvSource implements RowSorter.Source {
 
         @Override
         public boolean accept(Slice text, boolean last) {
-            cutter.add(text);
+            cutter.add(text, last);
             if (last || cutter.overflowed()) {
                 parse(cutter.takeAll());
+                cutter.checkEnd();
                 pipeline.finish(input.bytes(), input.digest(), input.endsInsideLine());
                 return false;
             }

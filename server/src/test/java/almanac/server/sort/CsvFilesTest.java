@@ -17,17 +17,21 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.Encoding.Compression;
 import almanac.engine.port.RowSorter.Dialect;
 import almanac.engine.port.RowSorter.Duplicates;
 import almanac.engine.port.RowSorter.Source;
 import almanac.engine.port.RowSorter.Spill;
 import almanac.format.Schema;
 import almanac.server.csv.TextInput;
+import almanac.server.http.CsvRequest;
 import almanac.server.sort.Uploads.Table;
+import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +52,8 @@ class CsvFilesTest {
     private static final String CLEAN = "sku,name\n007,5\" disk\n12345678901234567890, café 😀 \n";
     private static final Table TABLE = new Table(
             List.of("sku", "name"), Map.of("007", List.of("5\" disk"), "12345678901234567890", List.of(" café 😀 ")));
+
+    private static final Dialect ZSTD = CsvRequest.dialect(Map.of(), Compression.ZSTD);
 
     private ParallelRowSorter sorter;
 
@@ -214,9 +220,42 @@ class CsvFilesTest {
     }
 
     @Test
-    void aGzipBombComesOutInSmallPiecesUntilTheLimit() {
-        try (TextInput input = new TextInput(GZIP, 20 << 20)) {
-            input.feed(gzip(new byte[40 << 20]));
+    void zerosMayFollowGzipButNothingElse() {
+        byte[] whole = gzip(CLEAN.getBytes(UTF_8));
+        byte[] padded = Arrays.copyOf(whole, 512);
+        assertReads(padded, GZIP, TABLE);
+        padded[511] = 'x';
+        assertThat(refusal(() -> read(body(padded, () -> 7), GZIP))).hasMessageContaining("gzip");
+    }
+
+    @Test
+    void zstdMayHaveSeveralFramesButMustBeWhole() {
+        byte[] rest = Zstd.compress((CLEAN.substring(11) + "\n".repeat(300_000)).getBytes(UTF_8));
+        byte[] first = Zstd.compress(CLEAN.substring(0, 11).getBytes(UTF_8));
+        byte[] whole = ByteBuffer.allocate(first.length + rest.length)
+                .put(first)
+                .put(rest)
+                .array();
+        assertReads(whole, ZSTD, TABLE);
+        for (int length = first.length + 1; length < whole.length; length++) {
+            byte[] cut = Arrays.copyOf(whole, length);
+            assertThat(refusal(() -> read(body(cut, () -> 7), ZSTD))).hasMessageContaining("zstd");
+        }
+        assertThat(refusal(() -> read(body(CLEAN), ZSTD))).hasMessageContaining("not valid zstd");
+    }
+
+    @Test
+    void zstdThatNeedsALargeWindowIsRefused() {
+        byte[] asksFor128Megabytes = HexFormat.of().parseHex("28b52ffd0088");
+        assertThat(refusal(() -> read(body(asksFor128Megabytes, () -> 9), ZSTD)))
+                .hasMessageContaining("8 MiB");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBombComesOutInSmallPiecesUntilTheLimit(boolean zstd) {
+        try (TextInput input = new TextInput(zstd ? ZSTD : GZIP, 20 << 20)) {
+            input.feed(zstd ? Zstd.compress(new byte[40 << 20]) : gzip(new byte[40 << 20]));
             AlmanacException refusal = refusal(() -> {
                 while (!input.ended()) {
                     assertThat(input.poll(Integer.MAX_VALUE).array()).hasSizeLessThan(1 << 20);

@@ -7,11 +7,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.port.Encoding.Compression;
 import almanac.engine.port.RowSorter.Dialect;
 import almanac.engine.port.RowSorter.Duplicates;
 import almanac.format.Encoder;
 import almanac.format.Schema;
 import almanac.server.csv.CsvExport;
+import almanac.server.http.CsvRequest;
 import almanac.server.sort.Uploads.Table;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,9 @@ class CsvFuzzTest {
             "\1");
     private static final List<String> LINE_BREAKS = List.of("\n", "\r\n", "\r", "\n\n", "\r\n,,\r\n");
 
+    /** As FastCSV reads. By default, spaces before a quote are in doubt. */
+    private static final Dialect SPACES_COUNT = CsvRequest.dialect(Map.of("trim", "false"), Compression.NONE);
+
     private ParallelRowSorter sorter;
 
     @BeforeEach
@@ -75,7 +81,7 @@ class CsvFuzzTest {
             }
             Object expected = fastCsv(file.toString());
             int longest = 1 << (10 + seed % 13);
-            assertThat(outcome(file.toString().getBytes(UTF_8), PLAIN, () -> 1 + random.nextInt(longest)))
+            assertThat(outcome(file.toString().getBytes(UTF_8), SPACES_COUNT, () -> 1 + random.nextInt(longest)))
                     .as("seed %d", seed)
                     .isEqualTo(expected);
         }
@@ -90,7 +96,7 @@ class CsvFuzzTest {
             damage(file, random);
             Object expected = fastCsv(file.toString());
             refused += expected instanceof Long ? 1 : 0;
-            assertThat(outcome(file.toString().getBytes(UTF_8), PLAIN, () -> 1 + random.nextInt(20)))
+            assertThat(outcome(file.toString().getBytes(UTF_8), SPACES_COUNT, () -> 1 + random.nextInt(20)))
                     .as("seed %d: %s", seed, file)
                     .isEqualTo(expected);
         }
@@ -135,6 +141,51 @@ class CsvFuzzTest {
             }
             assertThat(outcome(export(schema, rows), PLAIN, () -> 1 << 20))
                     .as("seed %d", seed)
+                    .isEqualTo(new Table(columns, rows));
+        }
+    }
+
+    @Test
+    void anExportOfCellsThatLookLikeCommentsReportsOrOtherFormatsUploadsBackUnchanged() {
+        List<String> cells = List.of(
+                "k",
+                "#",
+                "#k",
+                "# k",
+                "// k",
+                "--",
+                "---",
+                "1",
+                "2019",
+                "192.0.2.1",
+                "a.com",
+                "(1 row)",
+                "no rows selected",
+                "<html>",
+                "[]",
+                "{}",
+                "a,b",
+                "c,d",
+                "#TYPE X",
+                "BZh91AY&SY",
+                "\uFEFFk");
+        for (int seed = 0; seed < 4000; seed++) {
+            Random random = new Random(seed);
+            List<String> columns = Stream.generate(() -> pick(random, cells))
+                    .distinct()
+                    .limit(1 + seed % 2)
+                    .toList();
+            Map<String, List<String>> rows = new HashMap<>();
+            for (int row = random.nextInt(4); row > 0; row--) {
+                rows.put(
+                        pick(random, cells),
+                        Stream.generate(() -> pick(random, cells))
+                                .limit(seed % 2)
+                                .toList());
+            }
+            byte[] file = export(new Schema(columns, 0), rows);
+            assertThat(outcome(file, PLAIN, () -> 1 << 20))
+                    .as("seed %d: %s", seed, new String(file, UTF_8))
                     .isEqualTo(new Table(columns, rows));
         }
     }

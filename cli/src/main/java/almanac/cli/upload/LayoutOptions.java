@@ -1,0 +1,61 @@
+package almanac.cli.upload;
+
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Option;
+
+/** The API's options for a file that is not plain RFC 4180 with a header. A refusal names the one that it needs. */
+final class LayoutOptions {
+    private final Map<String, String> query = new TreeMap<>();
+
+    @Option(
+            names = "--columns",
+            paramLabel = "A,B,C",
+            description = "The file has no header, and these are its columns.")
+    void columns(String names) {
+        query.put("columns", names);
+    }
+
+    @Option(names = "--skip-lines", paramLabel = "N", description = "The number of lines above the header.")
+    void skipLines(long lines) {
+        query.put("skip_lines", Long.toString(lines));
+    }
+
+    @Option(
+            names = "--comment",
+            paramLabel = "MARK",
+            description = "Leave out lines that start with this, such as '#'.")
+    void comment(String mark) {
+        query.put("comment", mark);
+    }
+
+    @Option(names = "--escape", paramLabel = "backslash", description = "The file writes a quote as \\\".")
+    void escape(String choice) {
+        query.put("escape", choice);
+    }
+
+    @Option(names = "--quote", paramLabel = "none", description = "Quotes are plain text.")
+    void quote(String choice) {
+        query.put("quote", choice);
+    }
+
+    @Option(
+            names = "--trim",
+            description = "Spaces around cells are padding. With --trim=false, they belong to the values.")
+    void trim(boolean trim) {
+        query.put("trim", Boolean.toString(trim));
+    }
+
+    @Option(
+            names = "--report-lines",
+            paramLabel = "skip|keep",
+            description = "What to do with a repeated header, dashes under it and a count of rows.")
+    void reportLines(String choice) {
+        query.put("report_lines", choice);
+    }
+
+    /** Those that were given, by their names in the API. */
+    Map<String, String> query() {
+        return query;
+    }
+}

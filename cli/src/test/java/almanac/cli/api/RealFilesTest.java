@@ -1,0 +1,125 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Files as programs write them, sent through a node that is not the builder. */
+class RealFilesTest extends ApiContract {
+    static Stream<Named<JsonNode>> cases() throws IOException {
+        return JsonMapper.shared()
+                .readTree(input("cases.json"))
+                .valueStream()
+                .map(entry -> Named.of(entry.required("file").asString(), entry));
+    }
+
+    @ParameterizedTest
+    @MethodSource("cases")
+    void aFileIsReadRightlyOrRefusedWithItsCause(JsonNode entry) throws IOException {
+        if (entry.has("existing")) {
+            upload(entry.required("existing").asString(), "").ok();
+        }
+        JsonNode before = http.get(table).json().path("version");
+        Http.Reply reply = upload(
+                entry.required("file").asString(), entry.required("query").asString());
+        if (reply.status() == 200) {
+            assertThat(rowsByKey()).isEqualTo(entry.required("expect").findValue("rows"));
+            return;
+        }
+        assertThat(reply.status()).isEqualTo(400);
+        for (JsonNode word : entry.required("expect").findValue("error_mentions")) {
+            assertThat(reply.json().at("/error/message").asString()).containsIgnoringCase(word.asString());
+        }
+        assertThat(http.get(table).json().path("version")).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ' ', textBlock = """
+            no-header.csv columns=range,country,city 192.0.2.0/24,NL,Utrecht 3
+            comments-one-column.csv comment=%23 192.0.2.15 2
+            comments-above-header.csv skip_lines=3 db-01,data 3
+            spaces-around-keys.csv trim=true&key=host data,db-01 3
+            space-before-quote.csv trim=true db-01,data 3
+            space-after-quote.csv trim=true db-01,data 3
+            rows-taken-for-title.csv delimiter=comma curl/8.5.0 4
+            backslash-escapes.csv escape=backslash 8,{} 2
+            repeated-header.csv report_lines=keep db-01,data 4
+            """)
+    void anOptionSettlesTheRefusal(String file, String options, String row, int rows) throws IOException {
+        upload(file, options).ok();
+        assertThat(rows()).hasSize(rows).contains(row);
+    }
+
+    @Test
+    void theCharsetOfContentTypeCountsUnlessTheOptionSaysOtherwise() {
+        Http latin = http.with("Content-Type", "text/csv; charset=\"ISO-8859-1\"; header=present");
+        latin.send("POST", table + "/replace", "city,n\nKöln,1\n".getBytes(ISO_8859_1))
+                .ok();
+        assertThat(rows()).containsExactly("Köln,1");
+        latin.send("POST", table + "/replace?charset=utf-8", "city,n\nMalmö,1\n".getBytes(UTF_8))
+                .ok();
+        assertThat(rows()).containsExactly("Malmö,1");
+        http.with("Content-Type", "text/csv; charset=klingon")
+                .post(table + "/replace", PRICES)
+                .fails(400, "invalid_request");
+    }
+
+    /** Part 2 comes first and has another order of columns, so the builder reads it again from the store. */
+    @Test
+    void aPartKeepsItsCompressionAndCharset() {
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString();
+        http.with("Content-Encoding", "zstd")
+                .with("Content-Type", "text/csv;charset=latin1")
+                .send("PUT", upload + "/parts/2", Zstd.compress("n,city\nx,Köln\n".getBytes(ISO_8859_1)))
+                .ok();
+        http.put(upload + "/parts/1", "city,n\nBonn,y\n").ok();
+        http.post(upload + "/commit", "{'parts':2}").ok();
+        assertThat(rows()).containsExactly("Bonn,y", "Köln,x");
+    }
+
+    @Test
+    void curlsOtherWaysOfSendingAFileAreNamed() {
+        Http.Reply form =
+                http.with("Content-Type", "multipart/form-data; boundary=x").post(table + "/replace", PRICES);
+        assertThat(form.text()).contains("--data-binary");
+        replace("", PRICES).ok();
+        assertThat(replace("", PRICES.replace("\n", "")).text())
+                .contains("--data-binary")
+                .doesNotContain("allow_");
+    }
+
+    private Http.Reply upload(String file, String options) throws IOException {
+        return http.send("POST", table + "/replace?" + options, input(file));
+    }
+
+    private JsonNode rowsByKey() {
+        String key = http.get(table).ok().required("key").asString();
+        ObjectNode rows = JsonMapper.shared().createObjectNode();
+        http.get(table + "/rows")
+                .ok()
+                .required("rows")
+                .forEach(row -> rows.set(row.required(key).asString(), row));
+        return rows;
+    }
+
+    private static byte[] input(String name) throws IOException {
+        try (InputStream file = requireNonNull(RealFilesTest.class.getResourceAsStream("/inputs/" + name))) {
+            return file.readAllBytes();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package almanac.server.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.format.Schema;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Checks the names that a header or the {@code columns} option gives. */
+final class ColumnNames {
+    private ColumnNames() {}
+
+    static List<String> of(TopRow header, List<Cell> cells) {
+        List<String> names =
+                new ArrayList<>(cells.stream().map(cell -> cell.text().strip()).toList());
+        while (names.size() > 1 && names.getLast().isEmpty()) {
+            names.removeLast();
+        }
+        if (names.size() > Limits.COLUMNS || cells.size() > TopRow.CELLS) {
+            throw header.fault("the header is over the limit of " + Limits.COLUMNS + " columns. Remove some.");
+        }
+        Set<String> seen = new HashSet<>();
+        for (String name : names) {
+            String column = "column " + (seen.size() + 1) + " of the header";
+            if (name.isEmpty()) {
+                throw header.fault(column + " has no name. Name it or remove it.");
+            }
+            if (name.getBytes(UTF_8).length > Limits.COLUMN_NAME_BYTES) {
+                throw header.fault("the name of " + column + " is over the limit of " + Limits.COLUMN_NAME_BYTES
+                        + " bytes. Shorten it.");
+            }
+            if (!seen.add(Schema.fold(name))) {
+                throw header.fault(column + " repeats the name \"" + name + "\". Rename one of them.");
+            }
+        }
+        return List.copyOf(names);
+    }
+
+    static List<String> ofOption(String columns) {
+        Slice text = Slice.of(columns.getBytes(UTF_8));
+        try {
+            TopRow row = TopRow.read(text, 1, ",", true);
+            if (row == null || row.text().length() < text.length()) {
+                throw new CsvFault(0, "it is not one line. Give names between commas, as in columns=ip,reason.");
+            }
+            return of(row, row.checkedCells((byte) ','));
+        } catch (CsvFault fault) {
+            throw ErrorCode.INVALID_REQUEST.because("The option columns= can't be a header: " + fault.getMessage());
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package almanac.server.csv;
+
+import almanac.engine.Problem;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Tells a header from the comments and titles above it. Faults count lines from the start of the file. */
+final class Preamble {
+    private static final Pattern COMMENT = Pattern.compile("#|(//|--|[;!%])(?=\\s|$)");
+    private static final int TITLE_ROWS = 10;
+
+    private Preamble() {}
+
+    /** Whether a header that starts with this name, unquoted, might be taken for a comment. */
+    static boolean mayBeComment(String name, int columns) {
+        return COMMENT.matcher(name).lookingAt() && (columns == 1 || name.contains(" "));
+    }
+
+    /**
+     * Comments are never skipped unasked: the last one may be the header, and later lines that start alike may be rows.
+     */
+    static void refuseComments(List<TopRow> rows) {
+        TopRow first = rows.getFirst();
+        Matcher mark = COMMENT.matcher(first.content());
+        if (mark.lookingAt() && !startsTableDespite(mark.group(), rows)) {
+            throw first.fault(Problem.quote(first.content()) + " looks like a comment. To leave out all lines that"
+                    + " start with " + mark.group() + ", pass comment=" + mark.group()
+                    + (mark.group().equals("#") ? " (%23 in a URL)" : "") + ". If it is not one, pass skip_lines="
+                    + (first.line() - 1) + ".");
+        }
+    }
+
+    /** Such as {@code #ip,reason} or {@code # of items,name}, above rows of the same shape. */
+    private static boolean startsTableDespite(String mark, List<TopRow> rows) {
+        TopRow first = rows.getFirst();
+        List<Cell> cells = first.cells();
+        if (cells.size() == 1) {
+            long marked = rows.stream()
+                    .takeWhile(row -> row.content().startsWith(mark))
+                    .count();
+            return first.content().matches("#\\w\\S*")
+                    && (marked == 1 || marked == rows.size())
+                    && rows.stream().allMatch(row -> row.filled() == 1)
+                    && !standsAboveValues(rows, 1);
+        }
+        byte separator = first.separator();
+        boolean sameShape = rows.stream()
+                        .limit(3)
+                        .allMatch(row -> row.cells(separator).size() >= first.filled())
+                && rows.stream().limit(3).allMatch(row -> row.cells(separator).size() <= cells.size());
+        if (!sameShape || !cells.getFirst().text().contains(" ")) {
+            return sameShape;
+        }
+        return cells.stream().noneMatch(Cell::paddedBefore)
+                && (rows.size() == 1 || !rows.get(1).content().startsWith(mark + " "))
+                && !standsAboveValues(rows, 1);
+    }
+
+    /** The header's place among the rows, which is past a title only if that is plain. */
+    static int findHeader(List<TopRow> rows, boolean separatorKnown) {
+        int wide = 0;
+        while (wide < rows.size() && rows.get(wide).filled() == 1) {
+            wide++;
+        }
+        if (wide == 0
+                || wide > TITLE_ROWS
+                || wide >= rows.size() - 1
+                || !startsTable(rows.subList(wide, rows.size()))) {
+            return 0;
+        }
+        if (followsBlank(rows, wide) && (separatorKnown || isTitle(rows, wide))) {
+            return wide;
+        }
+        TopRow candidate = rows.get(wide);
+        throw candidate.fault(
+                "this row has several cells, but line " + rows.getFirst().line()
+                        + " has one. If that is a title, pass skip_lines=" + (candidate.line() - 1)
+                        + ". If the file has a single column, quote its values or name a separator that they lack, such as"
+                        + " delimiter=" + (candidate.separators().contains(",") ? "tab." : "comma."));
+    }
+
+    /** A title as wide as the table gives itself away only by the blank row and the names below it. */
+    static void refuseWideTitle(List<TopRow> rows) {
+        int gap = IntStream.range(1, rows.size())
+                .filter(at -> followsBlank(rows, at))
+                .findFirst()
+                .orElse(0);
+        if (gap == 0 || gap > TITLE_ROWS || gap + 1 == rows.size() || followsBlank(rows, gap + 1)) {
+            return;
+        }
+        TopRow candidate = rows.get(gap);
+        boolean onlyWords = rows.getFirst().filled() > 1
+                && candidate.cells().stream()
+                        .allMatch(cell -> cell.looksLikeName() && !cell.text().matches("(?s).*\\d.*"));
+        boolean longTitle = rows.size() > gap + 2
+                && rows.stream()
+                        .limit(gap)
+                        .allMatch(row -> row.cells().getFirst().kind() == null);
+        if (gap == 1 ? onlyWords || standsAboveValues(rows, gap) : longTitle && standsAboveValues(rows, gap)) {
+            throw candidate.fault("this row, below a blank one, looks like the header. If what is above it is a title,"
+                    + " pass skip_lines=" + (candidate.line() - 1) + ". If line "
+                    + rows.getFirst().line()
+                    + " is the header, pass skip_lines=" + (rows.getFirst().line() - 1) + ".");
+        }
+    }
+
+    /** The rows above might instead be a single column, whose later values hold a separator. */
+    private static boolean isTitle(List<TopRow> rows, int header) {
+        TopRow first = rows.getFirst();
+        TopRow candidate = rows.get(header);
+        if (first.separators().indexOf(candidate.separator()) >= 0) {
+            // A spreadsheet filled the title's row up to the table's width.
+            return true;
+        }
+        boolean fitsOneColumn = candidate.separator() != ',' && candidate.separator() != '\t';
+        return candidate.cells().stream().allMatch(cell -> cell.text().isEmpty() || cell.looksLikeName())
+                && (header == 1 || first.content().contains(" ") || !fitsOneColumn || standsAboveValues(rows, header));
+    }
+
+    /** Whether the row holds names, one of them above nothing but numbers, addresses or the like. */
+    private static boolean standsAboveValues(List<TopRow> rows, int index) {
+        if (index + 1 >= rows.size()) {
+            return false;
+        }
+        List<Cell> names = rows.get(index).cells();
+        byte separator = rows.get(index).separator();
+        List<List<Cell>> below =
+                rows.stream().skip(index + 1).map(row -> row.cells(separator)).toList();
+        return names.stream().allMatch(Cell::looksLikeName)
+                && IntStream.range(0, names.size())
+                        .anyMatch(column -> below.stream()
+                                .allMatch(row ->
+                                        column < row.size() && row.get(column).kind() != null));
+    }
+
+    private static boolean followsBlank(List<TopRow> rows, int index) {
+        return rows.get(index).line() > rows.get(index - 1).nextLine();
+    }
+
+    private static boolean startsTable(List<TopRow> rows) {
+        return rows.getFirst()
+                .separators()
+                .chars()
+                .anyMatch(separator -> rows.stream()
+                        .limit(TITLE_ROWS)
+                        .allMatch(row -> row.separators().indexOf(separator) >= 0));
+    }
+}

@@ -1,0 +1,135 @@
+package almanac.server.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.Problem;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines that database tools print among the rows: the header again in each shard, dashes under it, and a count of
+ * rows. They are skipped where they can't well be rows, and refused where they can. Quotes make any of them a row.
+ */
+final class ReportLines {
+    static final String CURE =
+            " To leave out such lines, pass report_lines=skip. If it is a row, pass report_lines=keep.";
+
+    private static final Pattern FOOTER = Pattern.compile("\\s*(\\(\\d+ (rows?|row\\(s\\))( affected)?\\)"
+            + "|(\\d+|no) rows? (selected\\.?|in set \\(.*\\))|Completion time: \\d{4}-\\S+)\\s*");
+    private static final int LONGEST_FOOTER = 64;
+    private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
+
+    private final byte[] header;
+    private final byte[] underline;
+    private final boolean findsHeader;
+    private final boolean skips;
+    private final boolean keeps;
+    private final long headerStart;
+    private final long headerMask;
+
+    /** {@code underline} is empty if there is none. {@code skip} is the client's choice, if it made one. */
+    ReportLines(String header, List<String> names, String underline, @Nullable Boolean skip) {
+        this.header = header.getBytes(UTF_8);
+        this.underline = underline.getBytes(UTF_8);
+        keeps = Boolean.FALSE.equals(skip);
+        skips = skip != null ? skip : names.size() > 1 || !underline.isEmpty();
+        // An export can't set a row apart from a header that is all in quotes itself.
+        findsHeader = !keeps && !CsvExport.quotesAll(names);
+        headerStart = Words.get(Arrays.copyOf(this.header, Long.BYTES), 0);
+        headerMask = -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
+    }
+
+    /** Whether the row just below the header underlines it. Throws if that is in doubt. */
+    static boolean underlines(TopRow row, List<Cell> names, byte separator, @Nullable Boolean skip, boolean trimmed) {
+        String marks = row.content().replace(Character.toString(separator), "");
+        if (Boolean.FALSE.equals(skip)
+                || !marks.matches("[-=+ ]*")
+                || !(marks.contains("--") || marks.contains("=="))) {
+            return false;
+        }
+        List<Cell> cells = row.cells(separator);
+        if (skip != null || cells.size() < names.size()) {
+            return true;
+        }
+        boolean matchesNames = IntStream.range(0, names.size()).allMatch(column -> {
+            int excess =
+                    cells.get(column).text().length() - names.get(column).text().length();
+            return excess == 0 || (trimmed && excess > 0);
+        });
+        if (matchesNames) {
+            return cells.stream().anyMatch(cell -> cell.text().length() > 1);
+        }
+        if (cells.stream().allMatch(cell -> cell.text().length() > 2)) {
+            throw row.fault("the dashes look like a line under the header." + CURE);
+        }
+        return false;
+    }
+
+    /** Whether a row that starts with this cell, unquoted, might be taken for an underline, a count or a shard's top. */
+    static boolean mayStartWith(byte[] cell) {
+        if (cell.length == 0) {
+            return false;
+        }
+        byte last = cell[cell.length - 1];
+        boolean likeFooter = cell.length > 6 && (last == ')' || last == '.' || last == 'd' || cell[0] == 'C');
+        return startsWith(cell, 0, cell.length, MARK) || isMarks(cell) || (likeFooter && isFooter(Slice.of(cell)));
+    }
+
+    private static boolean isMarks(byte[] cell) {
+        for (byte next : cell) {
+            if (next != '-' && next != '=' && next != '+' && next != ' ') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static boolean isFooter(Slice line) {
+        return line.length() <= LONGEST_FOOTER && FOOTER.matcher(line.latin1()).matches();
+    }
+
+    /** The header and its underline, or else a blank line, so that the next row is not taken for one. */
+    String top() {
+        return new String(header, UTF_8) + "\n" + new String(underline, UTF_8) + "\n";
+    }
+
+    /** Whether they are left out, rather than refused or kept. */
+    boolean skips() {
+        return skips;
+    }
+
+    /** Whether the record at {@code at} is the header or its underline again. One comparison rules out most rows. */
+    boolean repeatsTop(byte[] text, int at, int end) {
+        long start = Words.get(text, at);
+        if (((start ^ headerStart) & headerMask) != 0 && (byte) start != MARK[0] && underline.length == 0) {
+            return false;
+        }
+        int unmarked = startsWith(text, at, end, MARK) ? at + MARK.length : at;
+        return (findsHeader && isLine(text, unmarked, end, header))
+                || (underline.length > 0 && isLine(text, at, end, underline));
+    }
+
+    /** In a single column a count looks like any row, but for being the last. The fault counts from the file's end. */
+    void refuseFooter(Slice tail) {
+        List<String> lines = tail.latin1().lines().toList();
+        int last = lines.size() - 1;
+        while (last > 0 && lines.get(last).isBlank()) {
+            last--;
+        }
+        if (!skips && !keeps && last > 0 && FOOTER.matcher(lines.get(last)).matches()) {
+            throw new CsvFault(
+                    last - lines.size(), Problem.quote(lines.get(last)) + " looks like a report's last line." + CURE);
+        }
+    }
+
+    private static boolean isLine(byte[] text, int at, int end, byte[] line) {
+        return startsWith(text, at, end, line) && RecordCutter.isLineBreak(text[at + line.length]);
+    }
+
+    private static boolean startsWith(byte[] text, int at, int end, byte[] start) {
+        return at + start.length <= end && Arrays.equals(text, at, at + start.length, start, 0, start.length);
+    }
+}

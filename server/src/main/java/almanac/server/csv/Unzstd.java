@@ -1,0 +1,62 @@
+package almanac.server.csv;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+
+/** Unzips zstd frames (RFC 8878). */
+final class Unzstd implements Unzipper {
+    /** The 8 MiB that RFC 9659 allows in HTTP. The sender chooses the window, and the reader must hold it in memory. */
+    private static final int WINDOW_BITS = 23;
+
+    private final ZstdDecompressCtx zstd = new ZstdDecompressCtx().setLongMax(WINDOW_BITS);
+    private ByteBuffer input = ByteBuffer.allocate(0);
+    private boolean insideFrame;
+
+    @Override
+    public void feed(byte[] piece) {
+        input = ByteBuffer.wrap(piece);
+    }
+
+    @Override
+    public Slice poll() {
+        if (!input.hasRemaining() && !insideFrame) {
+            return Slice.EMPTY;
+        }
+        ByteBuffer output = ByteBuffer.allocate(Math.clamp(8L * input.capacity(), 1 << 10, OUTPUT_BYTES));
+        do {
+            insideFrame = !decompress(output);
+        } while (output.position() == 0 && input.hasRemaining());
+        if (output.position() == 0) {
+            // Or it would keep the whole piece alive while the sender stalls.
+            input = ByteBuffer.allocate(0);
+        }
+        return new Slice(output.array(), 0, output.position());
+    }
+
+    @Override
+    public void end() {
+        if (insideFrame) {
+            throw new CsvFault(0, "the zstd data stops before its end. Send the whole file.");
+        }
+    }
+
+    @Override
+    public void close() {
+        zstd.close();
+    }
+
+    private boolean decompress(ByteBuffer output) {
+        try {
+            return zstd.decompressByteBufferStream(output, input);
+        } catch (ZstdException e) {
+            throw new CsvFault(
+                    0,
+                    Math.abs(e.getErrorCode()) == Zstd.errFrameParameterWindowTooLarge()
+                            ? "the zstd data needs a window over the limit of 8 MiB. Zip the file again without"
+                                    + " --long or --ultra."
+                            : "the body is not valid zstd. Zip the file again, or leave out Content-Encoding: zstd.");
+        }
+    }
+}
