@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} hasn't caught up. See waiting_for and note in `almanac status`."
 
+      - alert: AlmanacNodeRefuses
+        expr: almanac_identity_refusing == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has met a wrong disk, cluster.json or release. Its /health says which."
+
       - alert: AlmanacBackgroundWorkFailing
         expr: almanac_background_failing > 0
         for: 5m

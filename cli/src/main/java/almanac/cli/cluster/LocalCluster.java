@@ -9,21 +9,18 @@ import almanac.server.pointer.PointerService;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine, one process a node. The processes outlive this one. Failures that an operator can mend are
@@ -35,7 +32,8 @@ public final class LocalCluster {
     private static final Duration PORTS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    private static final int HEALTH_TIMEOUT_MILLIS = 2000;
+    private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
+    private static final int LOOKS_AT_A_REFUSAL = 4;
 
     private final ClusterConfig config;
 
@@ -233,20 +231,26 @@ public final class LocalCluster {
                 ? Authorities.in(TlsFiles.authoritiesOf(config)).getSocketFactory()
                 : null;
         List<NodeConfig> waiting = new ArrayList<>(nodes);
+        Map<NodeConfig, Integer> refusals = new HashMap<>();
+        long lookedNanos = System.nanoTime();
         while (true) {
             // A node that was ready may die too, and be the reason that others never are.
             for (NodeConfig node : nodes) {
                 requireRunning(node);
             }
-            while (!waiting.isEmpty() && isReady(waiting.getFirst(), tls)) {
+            while (!waiting.isEmpty() && Health.of(waiting.getFirst(), tls).ready()) {
                 waiting.removeFirst();
             }
             if (waiting.isEmpty()) {
                 return;
             }
+            if (System.nanoTime() - lookedNanos > LOOK_INTERVAL.toNanos()) {
+                waiting.forEach(node -> requireWilling(node, Health.of(node, tls), refusals));
+                lookedNanos = System.nanoTime();
+            }
             if (System.nanoTime() - deadlineNanos > 0) {
                 NodeConfig first = waiting.getFirst();
-                waiting.removeIf(node -> isReady(node, tls));
+                waiting.removeIf(node -> Health.of(node, tls).ready());
                 throw new ClusterException("still not ready after %d s, and left running: %s. %s"
                         .formatted(
                                 READY_TIMEOUT.toSeconds(),
@@ -270,22 +274,13 @@ public final class LocalCluster {
         }
     }
 
-    private static boolean isReady(NodeConfig node, @Nullable SSLSocketFactory tls) {
-        try {
-            HttpURLConnection health =
-                    (HttpURLConnection) node.url().resolve("/health").toURL().openConnection(Proxy.NO_PROXY);
-            if (tls != null) {
-                ((HttpsURLConnection) health).setSSLSocketFactory(tls);
-            }
-            health.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
-            health.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
-            try {
-                return health.getResponseCode() == HttpURLConnection.HTTP_OK;
-            } finally {
-                health.disconnect();
-            }
-        } catch (IOException notListeningYet) {
-            return false;
+    /** A node that has been mended takes a few seconds to say so, hence the count. */
+    private static void requireWilling(NodeConfig node, Health health, Map<NodeConfig, Integer> refusals) {
+        if (health.refusal() == null) {
+            refusals.remove(node);
+        } else if (refusals.merge(node, 1, Integer::sum) >= LOOKS_AT_A_REFUSAL) {
+            throw new ClusterException(
+                    node.id() + " refuses to work, and the nodes are left running. " + health.refusal());
         }
     }
 

@@ -6,6 +6,7 @@ import almanac.client.OutcomeUnknownException;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.server.backup.BackupException;
+import almanac.server.identity.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -56,6 +57,7 @@ public final class Failure extends RuntimeException {
                     case Failure failure -> failure;
                     case AlmanacClientException e -> new Failure(Exit.of(e), errorOf(e));
                     case ClusterException e -> new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
+                    case Refusal e -> new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
                     case BackupException e -> new Failure(Exit.FAILED, String.valueOf(e.getMessage()));
                     case AlmanacException e ->
                         new Failure(

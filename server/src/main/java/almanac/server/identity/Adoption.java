@@ -13,12 +13,15 @@ import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** Tells by its objects whether a store without a mark, such as one of release 0.1.0, is a map's own. Calls block. */
-final class Adoption {
+public final class Adoption {
     private static final int TABLES_TRIED = 8;
     private static final int PAGE = 1000;
+    private static final List<String> CLAIMED = List.of(ObjectNames.PACKS, ObjectNames.SEGMENTS);
     private static final String CURE =
             "Put back the disks that belong together. For a new cluster, use empty store nodes, or an s3_prefix of its own";
 
@@ -31,14 +34,15 @@ final class Adoption {
                 .map(change -> Pointer.FAMILY.decoder().apply(change.value()).snapshot())
                 .limit(TABLES_TRIED)
                 .toList();
-        // A claim is named by the revision that opened it, so the map has been through all of its own.
-        for (String kind : List.of(ObjectNames.PACKS, ObjectNames.SEGMENTS)) {
-            requireNone(store, kind, kind + Ids.text(map.revision()) + "z");
-        }
-        if (map.revision() == 0) {
-            for (Address.Kind kind : Address.Kind.values()) {
-                requireNone(store, ObjectNames.prefix(kind), "");
-            }
+        // A claim is named by the revision that opened it, so a map has been through all of its own.
+        Optional<String> stray = map.revision() == 0
+                ? anyObject(store)
+                : CLAIMED.stream()
+                        .flatMap(kind -> firstObject(store, kind, kind + Ids.text(map.revision()) + "z").stream())
+                        .findFirst();
+        if (stray.isPresent()) {
+            throw new Refusal("The store holds data, such as %s, that the pointer nodes' map never wrote. %s"
+                    .formatted(stray.get(), CURE));
         }
         StoredFiles files = new StoredFiles(store);
         if (!snapshots.isEmpty() && snapshots.stream().noneMatch(snapshot -> holds(files, snapshot))) {
@@ -46,18 +50,22 @@ final class Adoption {
         }
     }
 
-    private static void requireNone(ObjectStore store, String prefix, String after) {
-        List<ObjectStore.Listed> page = store.list(prefix, after, PAGE).join();
-        for (;
-                !page.isEmpty();
-                page = store.list(prefix, page.getLast().name(), PAGE).join()) {
-            for (ObjectStore.Listed object : page) {
-                if (ObjectNames.isOurs(object.name())) {
-                    throw new Refusal("The store holds data, such as %s, that the pointer nodes' map never wrote. %s"
-                            .formatted(object.name(), CURE));
-                }
-            }
-        }
+    /** The name of some object that a cluster has written. */
+    public static Optional<String> anyObject(ObjectStore store) {
+        return Stream.concat(CLAIMED.stream(), Stream.of(Address.Kind.values()).map(ObjectNames::prefix))
+                .flatMap(kind -> firstObject(store, kind, "").stream())
+                .findFirst();
+    }
+
+    private static Optional<String> firstObject(ObjectStore store, String prefix, String after) {
+        return Stream.iterate(
+                        store.list(prefix, after, PAGE).join(),
+                        page -> !page.isEmpty(),
+                        page -> store.list(prefix, page.getLast().name(), PAGE).join())
+                .flatMap(List::stream)
+                .map(ObjectStore.Listed::name)
+                .filter(ObjectNames::isOurs)
+                .findFirst();
     }
 
     private static boolean holds(StoredFiles files, FileRef file) {

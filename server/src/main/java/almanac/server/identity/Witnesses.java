@@ -48,7 +48,7 @@ public final class Witnesses {
     }
 
     /** The word of those that answer soon. */
-    CompletableFuture<List<Testimony>> askAll(List<NodeConfig> nodes) {
+    public CompletableFuture<List<Testimony>> askAll(List<NodeConfig> nodes) {
         List<CompletableFuture<@Nullable Testimony>> answers = nodes.stream()
                 .map(node -> call(node, ASK, null).exceptionally(refusal -> objectionOf(node, refusal)))
                 .toList();

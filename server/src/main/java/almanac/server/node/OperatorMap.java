@@ -9,10 +9,13 @@ import almanac.server.pointer.RemotePointerStore;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The pointer service's map, for an operator's command that holds the cluster's secret. Calls block. */
 public final class OperatorMap implements AutoCloseable {
+    private final ClusterConfig cluster;
+    private final PeerNetwork network;
     private final RemotePointerStore store;
     private final SortedMap<String, byte[]> values = new TreeMap<>();
     private long revision;
@@ -34,12 +37,14 @@ public final class OperatorMap implements AutoCloseable {
     }
 
     public OperatorMap(ClusterConfig cluster, PeerNetwork network) {
+        this.cluster = cluster;
+        this.network = network;
         this.store = new RemotePointerStore(cluster, network);
     }
 
     /** Holds all that was committed before this call. A second call fetches only what has changed. */
     public synchronized Records read() {
-        long wanted = Patiently.await(store::barrier);
+        long wanted = Patiently.await(() -> explained(store.barrier()));
         while (revision < wanted) {
             long known = revision;
             PointerStore.Changes step = Patiently.await(() -> store.changesAfter(known));
@@ -56,11 +61,19 @@ public final class OperatorMap implements AutoCloseable {
     public <T> void set(Family<T> family, String name, @Nullable T value) {
         byte[] bytes = value == null ? null : family.encoder().apply(value);
         var swap = new PointerStore.Swap(List.of(), List.of(new PointerStore.Update(family.key(name), bytes)));
-        Patiently.await(() -> store.swap(List.of(swap)).thenAccept(results -> {
+        Patiently.await(() -> explained(store.swap(List.of(swap)).thenAccept(results -> {
             if (!(results.getFirst() instanceof PointerStore.SwapResult.Applied)) {
                 throw ErrorCode.UNAVAILABLE.because("The pointer service doesn't answer. Is the cluster running?");
             }
-        }));
+        })));
+    }
+
+    /** Turns a failure that won't pass into one that says why. */
+    private <T> CompletableFuture<T> explained(CompletableFuture<T> call) {
+        return call.exceptionallyComposeAsync(_ -> {
+            Preflight.requireWillingPointers(cluster, network);
+            return call;
+        });
     }
 
     @Override

@@ -1,0 +1,48 @@
+package almanac.server.node;
+
+import almanac.engine.Role;
+import almanac.server.compress.CompressingStore;
+import almanac.server.config.ClusterConfig;
+import almanac.server.identity.Adoption;
+import almanac.server.identity.Refusal;
+import almanac.server.identity.Testimony;
+import almanac.server.identity.Witnesses;
+import almanac.server.net.PeerNetwork;
+import almanac.server.s3.ObjectStores;
+import io.vertx.core.Vertx;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What an operator's command checks before it touches a cluster. Calls block, and throw a {@link Refusal}. */
+public final class Preflight {
+    private Preflight() {}
+
+    /** Spares the wait for a map that won't come, as from nodes of another release. */
+    static void requireWillingPointers(ClusterConfig cluster, PeerNetwork network) {
+        List<Testimony> words = ask(network, witnesses -> witnesses.askAll(cluster.with(Role.POINTER)));
+        if (!words.isEmpty() && words.stream().allMatch(word -> word.objection() != null)) {
+            throw new Refusal(String.valueOf(words.getFirst().objection()));
+        }
+    }
+
+    /** Whether the store has neither a cluster's mark nor any cluster's objects. Strangers' don't count. */
+    public static boolean isUnused(CompressingStore store, ClusterConfig cluster, PeerNetwork network) {
+        List<Testimony> marks = ask(
+                network,
+                witnesses -> ObjectStores.marksOf(store, cluster, witnesses).read());
+        return marks.stream().allMatch(mark -> mark.seen() == null)
+                && Patiently.await(() -> CompletableFuture.supplyAsync(() -> Adoption.anyObject(store)))
+                        .isEmpty();
+    }
+
+    private static <T> T ask(PeerNetwork network, Function<Witnesses, CompletableFuture<T>> question) {
+        Vertx loop = PeerNetwork.eventLoops(1);
+        try {
+            Witnesses witnesses = new Witnesses(network, loop);
+            return Patiently.await(() -> question.apply(witnesses));
+        } finally {
+            loop.close().await();
+        }
+    }
+}
