@@ -15,9 +15,7 @@ public enum Kind {
     DAMAGE_COPY,
     DAMAGE_STORE,
     DAMAGE_POINTER,
-    KILL_AT_COMMIT,
-    PAUSE_AT_COMMIT,
-    KILL_ALL,
+    DISK_ERROR, FAILING_DISK, DISK_ERROR_AT_START, DISK_ERROR_IN_ELECTION, KILL_AT_COMMIT, PAUSE_AT_COMMIT, KILL_ALL,
     POINTERS_DOWN,
     STORES_DOWN,
     S3_DOWN,
@@ -58,6 +56,10 @@ public enum Kind {
             return List.of("store_scrub_pause_millis=4000", "store_scrub_mib_per_second=256");
         }
         return this == DAMAGE_POINTER ? List.of("pointer_snapshot_bytes=262144") : List.of();
+    }
+
+    public boolean failsDisk() {
+        return compareTo(DISK_ERROR) >= 0 && compareTo(DISK_ERROR_IN_ELECTION) <= 0;
     }
 
     boolean damagesStore() {

@@ -32,6 +32,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path home;
     private final List<String> options;
     private final Http http;
+ private final DiskErrors diskErrors;
     private final Map<Path, ProcessHandle> processes = new ConcurrentHashMap<>();
     private final @Nullable S3Relay s3;
     private final AtomicInteger commands = new AtomicInteger();
@@ -45,7 +46,7 @@ public final class LocalCluster implements AutoCloseable {
         COMBINED
     }
 
-    public LocalCluster(Path almanac, Path folder, Layout layout, List<String> options, @Nullable S3Relay s3)
+    public LocalCluster(Path almanac, Path folder, Layout layout, List<String> options, @Nullable S3Relay s3, boolean failsDisks)
             throws IOException, InterruptedException {
         if (Files.exists(folder)) {
             throw new IOException(folder + " exists. The faults destroy data, so name a new folder.");
@@ -56,6 +57,10 @@ public final class LocalCluster implements AutoCloseable {
         this.options = options;
         this.s3 = s3;
         home = folder.resolve("cluster");
+        diskErrors = new DiskErrors(folder);
+        if (failsDisks) {
+            run(diskErrors.buildCommand());
+        }
         if (layout == Layout.COMBINED) {
             String node = "127.0.0.1=pointer,store,commit,build,serve";
             almanac(List.of("cluster", "init", "--dir=" + home, node, node, node), options);
@@ -86,7 +91,11 @@ public final class LocalCluster implements AutoCloseable {
         return folder.resolve("backups");
     }
 
-    Optional<S3Relay> s3() {
+    DiskErrors diskErrors() {
+ return diskErrors;
+ }
+
+ Optional<S3Relay> s3() {
         return Optional.ofNullable(s3);
     }
 
@@ -189,12 +198,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** In a session of its own, as with {@code up}, so that the kernel gives it the same share of the CPU as before. */
     void start(Node node) throws IOException {
-        Process process = new ProcessBuilder(
-                        "setsid", almanac.toString(), "node", "--cluster=" + file(), "--id=" + node.id())
+        ProcessBuilder builder = new ProcessBuilder("setsid", almanac.toString(), "node", "--cluster=" + file(), "--id=" + node.id())
                 .redirectErrorStream(true)
-                .redirectOutput(newLog(node).toFile())
-                .start();
-        processes.put(node.folder(), process.toHandle());
+                .redirectOutput(newLog(node).toFile());
+        builder.environment().putAll(diskErrors.environment());
+        processes.put(node.folder(), builder.start().toHandle());
     }
 
     void kill(List<Node> nodes) throws BrokenClusterException, InterruptedException {
@@ -243,6 +251,14 @@ public final class LocalCluster implements AutoCloseable {
                         .anyMatch(status -> status.path("id").asString().equals(node.id())
                                 && status.at("/pointer/role").asString("").equals("leader")))
                 .findFirst();
+    }
+
+    boolean pointersAreReady(List<Node> members) {
+        JsonNode nodes = http.send(members.getFirst(), Message.of("GET", "/v1/status"), TIMEOUT).json().path("nodes");
+        return members.stream()
+                .allMatch(member -> nodes.valueStream()
+                        .anyMatch(status -> status.path("id").asString().equals(member.id())
+                                && status.at("/pointer/ready").asBoolean(false)));
     }
 
     private Http.Reply status() {
@@ -297,7 +313,8 @@ public final class LocalCluster implements AutoCloseable {
                 new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(output.toFile());
         // Or else this cluster would become the one that the user's own commands find.
         builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
-        return new Command(words, builder.start(), output);
+        builder.environment().putAll(diskErrors.environment());
+ return new Command(words, builder.start(), output);
     }
 
     /** Also ends a command that is under way, and the nodes that it has started. */

@@ -1,0 +1,100 @@
+package almanac.checker.nemesis;
+
+import almanac.checker.nemesis.DiskErrors.Errno;
+import almanac.checker.workload.Cluster.Node;
+import java.io.IOException;
+import java.util.List;
+
+/** Has a node's disk give errors, once or for a while, and records it. A committer has no files to fail. */
+final class DiskFaults {
+    private static final long HIT_PATIENCE_MICROS = 8_000_000;
+    private static final long ELECTION_PATIENCE_MICROS = 60_000_000;
+
+    private final Scene scene;
+    private final LocalCluster local;
+    private final DiskErrors disk;
+    private final Errno errno;
+
+    DiskFaults(Scene scene) {
+        this.scene = scene;
+        local = scene.local();
+        disk = local.diskErrors();
+        errno = scene.pick(List.of(Errno.values()));
+    }
+
+    /** A few single errors, each in another kind of call. */
+    void once() throws IOException, InterruptedException {
+        Node node = anyNode();
+        long start = scene.nowMicros();
+        for (int calls : errno.calls) {
+            disk.begin(node.folder(), errno, calls, scene.random().nextInt(3), 1);
+            awaitHit(HIT_PATIENCE_MICROS / 3);
+            disk.end();
+        }
+        end(Kind.DISK_ERROR, List.of(node), start);
+    }
+
+    void lasting() throws IOException, InterruptedException {
+        Node node = anyNode();
+        long start = scene.nowMicros();
+        int calls = scene.random().nextBoolean() ? errno.allCalls() : scene.pick(errno.calls);
+        disk.begin(node.folder(), errno, calls, 0, DiskErrors.ALWAYS);
+        scene.sleep(8000, 15_000);
+        end(Kind.FAILING_DISK, List.of(node), start);
+    }
+
+    /** A node may exit over an error as it starts, and is then started again. It may not stay unready. */
+    void atStart() throws IOException, InterruptedException {
+        Node node = anyNode();
+        long start = scene.nowMicros();
+        local.kill(List.of(node));
+        disk.begin(node.folder(), errno, errno.allCalls(), scene.random().nextInt(40), scene.pick(List.of(1, 1, 10)));
+        local.start(node);
+        awaitHit(HIT_PATIENCE_MICROS);
+        scene.sleep(2000, 2500);
+        end(Kind.DISK_ERROR_AT_START, List.of(node), start);
+        if (!local.isRunning(node)) {
+            local.start(node);
+        }
+    }
+
+    /** The leader dies while one follower lags and the other meets an error. They must elect one without it. */
+    void inElection() throws IOException, InterruptedException {
+        List<Node> members = local.cluster().withRole("pointer");
+        Node leader = local.pointerLeader().orElse(members.getFirst());
+        List<Node> followers = members.stream().filter(node -> !node.equals(leader)).toList();
+        long start = scene.nowMicros();
+        local.signal(followers.getLast(), "STOP");
+        scene.sleep(500, 3000);
+        local.kill(List.of(leader));
+        disk.begin(followers.getFirst().folder().resolve("pointer"), errno, DiskErrors.SYNC, scene.random().nextInt(4), 1);
+        local.signal(followers.getLast(), "CONT");
+        awaitHit(HIT_PATIENCE_MICROS);
+        long failedAt = scene.nowMicros();
+        while (!local.pointersAreReady(followers)) {
+            if (scene.nowMicros() - failedAt > ELECTION_PATIENCE_MICROS) {
+                throw new BrokenClusterException("the two pointer nodes that are left elect no leader");
+            }
+            Thread.sleep(200);
+        }
+        local.start(leader);
+        end(Kind.DISK_ERROR_IN_ELECTION, List.of(leader, followers.getFirst()), start);
+    }
+
+    private Node anyNode() {
+        return scene.oneOf("pointer", "pointer", "store", "store", "build", "serve");
+    }
+
+    private void awaitHit(long patienceMicros) throws IOException, InterruptedException {
+        long start = scene.nowMicros();
+        while (disk.failedCalls() == 0 && scene.nowMicros() - start < patienceMicros) {
+            Thread.sleep(50);
+        }
+    }
+
+    private void end(Kind kind, List<Node> nodes, long startMicros) throws IOException {
+        disk.end();
+        scene.note(kind.label(), nodes, startMicros);
+        System.out.println("  " + errno + ", at last in " + disk.failedCalls() + " calls");
+    }
+}
