@@ -151,7 +151,13 @@ public final class Main {
                 .distinct()
                 .forEach(setting -> options.add("--set=" + setting));
         options.addAll(given);
-        try (LocalCluster local = new LocalCluster(almanac, folder.toAbsolutePath(), layout, options, s3, kinds.stream().anyMatch(Kind::failsDisk));
+        try (LocalCluster local = new LocalCluster(
+                        almanac,
+                        folder.toAbsolutePath(),
+                        layout,
+                        options,
+                        s3,
+                        kinds.stream().anyMatch(Kind::failsDisk));
                 Recorder recorder = new Recorder(file);
                 Workload workload = new Workload(local::cluster, recorder, seed, editFactor)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));

@@ -118,6 +118,22 @@ class ProcessesTest {
         }
     }
 
+    @Test
+    void nodeSaysWhatItLacksAndDoesNotStart() throws Exception {
+        nodes.kill("build-1");
+        Process node = new ProcessBuilder(
+                        "bash", "-c", "ulimit -n 500; exec bin/almanac node --cluster data/cluster.json --id build-1")
+                .directory(almanac.home().toFile())
+                .redirectErrorStream(true)
+                .start();
+        try {
+            Installation.await("it exits", () -> !node.isAlive());
+            assertThat(node.inputReader().lines()).anyMatch(line -> line.contains("at least 1024 file descriptors"));
+        } finally {
+            node.destroyForcibly();
+        }
+    }
+
     private Path pidFile(String id) {
         return nodes.config().folderOf(nodes.config().node(id)).resolve("pid");
     }

@@ -55,18 +55,35 @@ final class DiskErrors {
 
     List<String> buildCommand() {
         Path source = Path.of(System.getProperty("almanac.home"), "checker/src/main/c/disk-errors.c");
-        return List.of("cc", "-O2", "-U_FORTIFY_SOURCE", "-shared", "-fPIC", "-o", library.toString(), source.toString(), "-ldl");
+        return List.of(
+                "cc",
+                "-O2",
+                "-U_FORTIFY_SOURCE",
+                "-shared",
+                "-fPIC",
+                "-o",
+                library.toString(),
+                source.toString(),
+                "-ldl");
     }
 
     /** For every process that may start a node. Empty until the library has been built. */
     Map<String, String> environment() {
-        return Files.exists(library) ? Map.of("LD_PRELOAD", library.toString(), "ALMANAC_DISK_ERRORS", plan.toString()) : Map.of();
+        return Files.exists(library)
+                ? Map.of("LD_PRELOAD", library.toString(), "ALMANAC_DISK_ERRORS", plan.toString())
+                : Map.of();
     }
 
     /** Lets {@code spared} of these calls on the folder and its files pass, and fails the next {@code count}. */
     void begin(Path folder, Errno errno, int calls, long spared, long count) throws IOException {
-        write(Long.BYTES, buffer(PLAN_BYTES - Long.BYTES).putLong(errno.number).putLong(spared).putLong(count).putLong(0)
-                .put((folder.toRealPath() + "/").getBytes(UTF_8)));
+        write(
+                Long.BYTES,
+                buffer(PLAN_BYTES - Long.BYTES)
+                        .putLong(errno.number)
+                        .putLong(spared)
+                        .putLong(count)
+                        .putLong(0)
+                        .put((folder.toRealPath() + "/").getBytes(UTF_8)));
         write(0, buffer(Long.BYTES).putLong(calls));
     }
 
@@ -75,7 +92,9 @@ final class DiskErrors {
     }
 
     long failedCalls() throws IOException {
-        return ByteBuffer.wrap(Files.readAllBytes(plan)).order(ByteOrder.nativeOrder()).getLong(FAILED_AT);
+        return ByteBuffer.wrap(Files.readAllBytes(plan))
+                .order(ByteOrder.nativeOrder())
+                .getLong(FAILED_AT);
     }
 
     private static ByteBuffer buffer(int bytes) {

@@ -62,12 +62,18 @@ final class DiskFaults {
     void inElection() throws IOException, InterruptedException {
         List<Node> members = local.cluster().withRole("pointer");
         Node leader = local.pointerLeader().orElse(members.getFirst());
-        List<Node> followers = members.stream().filter(node -> !node.equals(leader)).toList();
+        List<Node> followers =
+                members.stream().filter(node -> !node.equals(leader)).toList();
         long start = scene.nowMicros();
         local.signal(followers.getLast(), "STOP");
         scene.sleep(500, 3000);
         local.kill(List.of(leader));
-        disk.begin(followers.getFirst().folder().resolve("pointer"), errno, DiskErrors.SYNC, scene.random().nextInt(4), 1);
+        disk.begin(
+                followers.getFirst().folder().resolve("pointer"),
+                errno,
+                DiskErrors.SYNC,
+                scene.random().nextInt(4),
+                1);
         local.signal(followers.getLast(), "CONT");
         awaitHit(HIT_PATIENCE_MICROS);
         long failedAt = scene.nowMicros();

@@ -30,10 +30,10 @@ final class Faults {
             case S3_CUTS -> disturbS3(kind, S3Relay.Mode.CUTS);
             case S3_THROTTLED -> disturbS3(kind, S3Relay.Mode.THROTTLED);
             case DAMAGE_POINTER -> damagePointer();
- case DISK_ERROR -> new DiskFaults(scene).once();
- case FAILING_DISK -> new DiskFaults(scene).lasting();
- case DISK_ERROR_AT_START -> new DiskFaults(scene).atStart();
- case DISK_ERROR_IN_ELECTION -> new DiskFaults(scene).inElection();
+            case DISK_ERROR -> new DiskFaults(scene).once();
+            case FAILING_DISK -> new DiskFaults(scene).lasting();
+            case DISK_ERROR_AT_START -> new DiskFaults(scene).atStart();
+            case DISK_ERROR_IN_ELECTION -> new DiskFaults(scene).inElection();
             default -> make(kind, victims(kind));
         }
     }

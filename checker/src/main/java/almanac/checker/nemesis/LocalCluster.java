@@ -32,7 +32,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Path home;
     private final List<String> options;
     private final Http http;
- private final DiskErrors diskErrors;
+    private final DiskErrors diskErrors;
     private final Map<Path, ProcessHandle> processes = new ConcurrentHashMap<>();
     private final @Nullable S3Relay s3;
     private final AtomicInteger commands = new AtomicInteger();
@@ -46,7 +46,8 @@ public final class LocalCluster implements AutoCloseable {
         COMBINED
     }
 
-    public LocalCluster(Path almanac, Path folder, Layout layout, List<String> options, @Nullable S3Relay s3, boolean failsDisks)
+    public LocalCluster(
+            Path almanac, Path folder, Layout layout, List<String> options, @Nullable S3Relay s3, boolean failsDisks)
             throws IOException, InterruptedException {
         if (Files.exists(folder)) {
             throw new IOException(folder + " exists. The faults destroy data, so name a new folder.");
@@ -92,10 +93,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     DiskErrors diskErrors() {
- return diskErrors;
- }
+        return diskErrors;
+    }
 
- Optional<S3Relay> s3() {
+    Optional<S3Relay> s3() {
         return Optional.ofNullable(s3);
     }
 
@@ -198,7 +199,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** In a session of its own, as with {@code up}, so that the kernel gives it the same share of the CPU as before. */
     void start(Node node) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder("setsid", almanac.toString(), "node", "--cluster=" + file(), "--id=" + node.id())
+        ProcessBuilder builder = new ProcessBuilder(
+                        "setsid", almanac.toString(), "node", "--cluster=" + file(), "--id=" + node.id())
                 .redirectErrorStream(true)
                 .redirectOutput(newLog(node).toFile());
         builder.environment().putAll(diskErrors.environment());
@@ -254,7 +256,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     boolean pointersAreReady(List<Node> members) {
-        JsonNode nodes = http.send(members.getFirst(), Message.of("GET", "/v1/status"), TIMEOUT).json().path("nodes");
+        JsonNode nodes = http.send(members.getFirst(), Message.of("GET", "/v1/status"), TIMEOUT)
+                .json()
+                .path("nodes");
         return members.stream()
                 .allMatch(member -> nodes.valueStream()
                         .anyMatch(status -> status.path("id").asString().equals(member.id())
@@ -314,7 +318,7 @@ public final class LocalCluster implements AutoCloseable {
         // Or else this cluster would become the one that the user's own commands find.
         builder.environment().put("XDG_STATE_HOME", folder.resolve("state").toString());
         builder.environment().putAll(diskErrors.environment());
- return new Command(words, builder.start(), output);
+        return new Command(words, builder.start(), output);
     }
 
     /** Also ends a command that is under way, and the nodes that it has started. */

@@ -5,6 +5,7 @@ import almanac.server.config.NodeConfig;
 import almanac.server.net.Addresses;
 import almanac.server.net.UnsafeNetworkException;
 import almanac.server.node.RunningNode;
+import almanac.server.node.UnmetNeedException;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -22,7 +23,7 @@ public final class NodeMain {
         try {
             ClusterConfig cluster = ClusterFiles.read(Path.of(arguments[0]));
             run(cluster, cluster.node(arguments[1]));
-        } catch (ClusterException | UnsafeNetworkException e) {
+        } catch (ClusterException | UnsafeNetworkException | UnmetNeedException e) {
             System.err.println("almanac: " + e.getMessage());
         } catch (Throwable e) {
             LOG.error("The node could not start", e);

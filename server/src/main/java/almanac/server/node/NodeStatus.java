@@ -51,6 +51,7 @@ final class NodeStatus {
     private final Roster roster;
     private final NodeConfig self;
     private final Engine engine;
+    private final FolderWatch folders;
     private final NodeIdentity identity;
     private final @Nullable PointerService pointer;
     private final @Nullable StoreService store;
@@ -59,12 +60,14 @@ final class NodeStatus {
             Roster roster,
             NodeConfig self,
             Engine engine,
+            FolderWatch folders,
             NodeIdentity identity,
             @Nullable PointerService pointer,
             @Nullable StoreService store) {
         this.roster = roster;
         this.self = self;
         this.engine = engine;
+        this.folders = folders;
         this.identity = identity;
         this.pointer = pointer;
         this.store = store;
@@ -82,6 +85,7 @@ final class NodeStatus {
     boolean isReady() {
         return identity.refusal() == null
                 && engine.isReady()
+                && folders.isSound()
                 && (pointer == null || pointer.isReady())
                 && (store == null || store.isReady());
     }

@@ -6,7 +6,6 @@ import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.Sha256;
 import almanac.engine.catalog.Placement;
-import almanac.engine.port.RowSorter;
 import almanac.engine.quota.Limit;
 import almanac.format.Terms;
 import almanac.server.compress.CompressingStore;
@@ -33,10 +32,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the parts that a node's roles need. Closing it hands its work over, and ends the parts that write to its disk;
@@ -68,6 +70,7 @@ public final class RunningNode implements AutoCloseable {
     private void wire(ClusterConfig cluster, NodeConfig self) throws IOException {
         int cores = Runtime.getRuntime().availableProcessors();
         Path folder = cluster.folderOf(self);
+        Needs.proveDescriptors();
         TaskScheduler scheduler = new TaskScheduler(Math.clamp(cores / 2, 2, 16));
         PeerNetwork network = PeerNetwork.of(cluster, self);
         Roster roster = own(new Roster(cluster, self.id()));
@@ -75,6 +78,7 @@ public final class RunningNode implements AutoCloseable {
         Witness witness = new Witness(self.has(Role.STORE) ? folder.resolve("store") : folder);
         network.speakFor(witness::eraId);
         CompressingStore store = ObjectStores.open(cluster, network, scheduler.troubles());
+        Needs.proveZstd(folder, store.compresses());
         Vertx peerLoop = PeerNetwork.eventLoops(1);
         Witnesses witnesses = new Witnesses(network, peerLoop);
         Inquest inquest = new Inquest(
@@ -102,7 +106,7 @@ public final class RunningNode implements AutoCloseable {
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
                 .count();
-        RowSorter sorter = null;
+        ParallelRowSorter sorter = null;
         if (self.has(Role.BUILD)) {
             int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
             int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
@@ -118,7 +122,8 @@ public final class RunningNode implements AutoCloseable {
                         Trash.bytesPerSecond(cluster))
                 : null;
         Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
-        NodeStatus status = new NodeStatus(roster, self, engine, identity, pointerService, storeService);
+        FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, sorter), scheduler.troubles()));
+        NodeStatus status = new NodeStatus(roster, self, engine, folders, identity, pointerService, storeService);
         identity.start(scheduler.troubles());
         engine.start();
         roster.follow(changed -> {
@@ -141,6 +146,21 @@ public final class RunningNode implements AutoCloseable {
             new RespServer(self, network, engine).listen(respLoops, count);
         }
         own(new Departure(engine, pointerService, http, httpLoops, respLoops));
+    }
+
+    private static List<FolderWatch.Folder> foldersOf(
+            NodeConfig self, Path folder, @Nullable ParallelRowSorter sorter) {
+        List<FolderWatch.Folder> folders = new ArrayList<>();
+        if (self.has(Role.STORE)) {
+            folders.add(new FolderWatch.Folder(folder.resolve("store"), true, _ -> {}));
+        }
+        if (self.has(Role.SERVE)) {
+            folders.add(new FolderWatch.Folder(folder.resolve("copies"), false, _ -> {}));
+        }
+        if (sorter != null) {
+            folders.add(new FolderWatch.Folder(sorter.scratch().folder(), false, sorter.scratch()::failed));
+        }
+        return folders;
     }
 
     private static Settings settings(ClusterConfig cluster) {

@@ -68,21 +68,33 @@ final class LocalObjects implements AutoCloseable {
                 new SmallObjectLog("store-bulk-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
     }
 
-    /** Finds what earlier runs left. It comes before any other call. */
+    /** Finds what earlier runs left. It comes before any other call, and may be tried again if it fails. */
     void recover() throws IOException {
         List<Stored> found = new ArrayList<>(largeFiles.recover());
-        for (Path path : Disk.durableFiles(logFolder)) {
-            if (LogFile.isLog(path)) {
-                LogFile file = LogFile.open(path);
-                logFiles.add(file);
-                logNumbers.set(file.number());
-                found.addAll(file.scan());
+        try {
+            for (Path path : Disk.durableFiles(logFolder)) {
+                if (LogFile.isLog(path)) {
+                    LogFile file = LogFile.open(path);
+                    logFiles.add(file);
+                    logNumbers.set(file.number());
+                    found.addAll(file.scan());
+                }
             }
+            space.measure(() -> found.stream()
+                    .mapToLong(stored -> stored.seal().sealedBytes())
+                    .sum());
+        } catch (IOException | RuntimeException e) {
+            List<LogFile> opened = List.copyOf(logFiles);
+            logFiles.clear();
+            for (LogFile file : opened) {
+                file.channel().close();
+            }
+            throw e;
         }
+        // Nothing may fail from here on: a second try would take each object for a duplicate, and free it.
         for (Stored stored : found) {
             publish(stored, old -> old == null || !old.seal().supersedes(stored.seal()));
         }
-        freeDeadLogs();
     }
 
     /** Never blocks. The condition is asked, once the object is durable, about what has its name then. */

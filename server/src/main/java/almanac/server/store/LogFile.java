@@ -67,8 +67,13 @@ final class LogFile {
     /** A file from an earlier run. Nothing more is appended to it. */
     static LogFile open(Path path) throws IOException {
         LogFile file = new LogFile(path, FileChannel.open(path, READ, WRITE));
-        file.channel.force(false);
-        file.size = Math.toIntExact(file.channel.size());
+        try {
+            file.channel.force(false);
+            file.size = Math.toIntExact(file.channel.size());
+        } catch (IOException e) {
+            file.channel.close();
+            throw e;
+        }
         file.finished = true;
         return file;
     }

@@ -1,6 +1,7 @@
 package almanac.server.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import almanac.engine.port.ObjectStore.Lane;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class StoreService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreService.class);
     private static final long RECONCILE_RETRY_MILLIS = 100;
+    private static final long RECOVER_RETRY_MILLIS = 1000;
     private static final long MEASURE_MILLIS = 200;
     private static final int TIDY_EVERY_REPAIRS = 30;
 
@@ -167,13 +169,26 @@ public final class StoreService implements AutoCloseable {
         return followers.stream().mapToLong(PeerFollower::lagMillis).max().orElse(0);
     }
 
-    private void recoverAndStartChores() {
+    private boolean recover() {
         try {
             objects.recover();
+            recoveryError = null;
+            return true;
         } catch (IOException | RuntimeException e) {
-            recoveryError = "could not read the store's folder; mend or empty it, and restart: " + e;
-            LOG.error(recoveryError);
-            return;
+            String error = "can't read the store's folder, and keeps trying; mend it, or empty it and restart: " + e;
+            if (!error.equals(recoveryError)) {
+                LOG.error(error);
+            }
+            recoveryError = error;
+            return false;
+        }
+    }
+
+    private void recoverAndStartChores() {
+        while (!recover()) {
+            if (isClosingWithin(MILLISECONDS.toNanos(RECOVER_RETRY_MILLIS))) {
+                return;
+            }
         }
         recovered = true;
         long repairMillis = settings.repairMillis();

@@ -53,6 +53,25 @@ class StoreDiskFaultTest extends StoreScenario {
     }
 
     @Test
+    void aNodeThatCouldNotReadItsFolderAtItsStartTriesAgainAndLosesNothing() throws IOException {
+        start(1, Map.of());
+        putSome("kept");
+        cluster.stop(0);
+        // It can't be opened as a file, and comes after the logs that can.
+        Path unreadable = Files.createDirectory(cluster.folderOf(0).resolve("small/00000000000000ff-00000000.log"));
+        cluster.start(0);
+        await("it says why it isn't ready", () -> cluster.node(0).status().containsKey("error"));
+        assertThat(cluster.node(0).isReady()).isFalse();
+
+        Files.delete(unreadable);
+        await("it is ready", cluster.node(0)::isReady);
+        assertThat(cluster.node(0).status()).doesNotContainKey("error");
+        assertContents();
+        forgetMemory();
+        assertContents();
+    }
+
+    @Test
     void theOnlyCopyBeingCorruptIsUnavailableNotMissing() throws IOException {
         start(1, Map.of());
         putSome("rot");

@@ -1,0 +1,104 @@
+package almanac.server.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import almanac.engine.task.Troubles;
+import almanac.server.store.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves, at the start and then every few seconds, that the folders of a node's roles can be written and read. The
+ * pointer role needs no such proof: it isn't ready without writing its log.
+ */
+final class FolderWatch implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FolderWatch.class);
+    private static final long SOUND_PAUSE_MILLIS = 5000;
+    private static final long FAILING_PAUSE_MILLIS = 500;
+    private static final int PROBE_BYTES = 512;
+
+    /** One error proves little. */
+    private static final int FAILURES_TO_BREAK = 3;
+
+    /** @param durable whether its role needs syncs to work too */
+    record Folder(Path path, boolean durable, Consumer<IOException> onFailure) {}
+
+    private final List<Folder> folders;
+    private final Troubles troubles;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("folder-watch").factory());
+    private volatile int failures = FAILURES_TO_BREAK;
+    private boolean warned;
+
+    FolderWatch(List<Folder> folders, Troubles troubles) {
+        this.folders = folders;
+        this.troubles = troubles;
+        thread.execute(this::round);
+    }
+
+    /** A full disk counts as sound. Disks tend to fill together, and must still be read from and cleared. */
+    boolean isSound() {
+        return failures < FAILURES_TO_BREAK;
+    }
+
+    private void round() {
+        boolean broken = false;
+        for (Folder folder : folders) {
+            try {
+                probe(folder);
+                troubles.ended("use folder", folder.path());
+            } catch (IOException e) {
+                troubles.failed("use folder", folder.path(), e);
+                folder.onFailure().accept(e);
+                if (!Disk.isFull(folder.path(), e)) {
+                    broken = true;
+                    warnIfBroken(folder, e);
+                }
+            }
+        }
+        failures = broken ? Math.min(failures + 1, FAILURES_TO_BREAK) : 0;
+        warned &= broken;
+        try {
+            Needs.checkSpareDescriptors();
+            troubles.ended("open files", "");
+        } catch (IOException e) {
+            troubles.failed("open files", "", e);
+        }
+        thread.schedule(this::round, broken ? FAILING_PAUSE_MILLIS : SOUND_PAUSE_MILLIS, MILLISECONDS);
+    }
+
+    private void warnIfBroken(Folder folder, IOException failure) {
+        if (!warned && failures + 1 >= FAILURES_TO_BREAK) {
+            warned = true;
+            LOG.warn("This node is not ready until {} can be written and read: {}", folder.path(), failure.toString());
+        }
+    }
+
+    private static void probe(Folder folder) throws IOException {
+        try (FileChannel file =
+                FileChannel.open(folder.path().resolve("probe"), CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
+            file.write(ByteBuffer.allocate(PROBE_BYTES), 0);
+            if (folder.durable()) {
+                file.force(false);
+            }
+            file.read(ByteBuffer.allocate(PROBE_BYTES), 0);
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+}
