@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The demo's table, and a model of what it must hold at each version. Each row is edited at most once. */
 final class PriceList {
-    /** Its price is corrected by hand before the upload, and both files have the same wrong one. */
+    /** Its price is corrected by hand before the upload, and the second file has another wrong one. */
     static final int FIXED_ROW = 0;
 
     static final String FIXED_PRICE = "12.50";
@@ -51,8 +51,8 @@ final class PriceList {
         return "Item " + row;
     }
 
-    private static String price(int row, boolean newFile) {
-        return row == FIXED_ROW ? "1250.00" : (1 + row % 997) + (newFile ? ".90" : ".00");
+    static String price(int row, boolean newFile) {
+        return (row == FIXED_ROW ? 1250 : 1 + row % 997) + (newFile ? ".90" : ".00");
     }
 
     Path write(Path file, boolean newFile) throws IOException {

@@ -14,6 +14,7 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Export;
 import almanac.client.LookupReply;
+import almanac.client.Paging;
 import almanac.client.Table;
 import almanac.client.TableInfo;
 import almanac.client.Upload;
@@ -56,7 +57,7 @@ final class Story {
         fixOnePrice();
 
         Path file = model.write(cluster.folder().resolve("tuesday.csv"), true);
-        say("3. Tuesday's file has new prices, and still the old typo. It goes up while people edit and look up rows.");
+        say("3. Tuesday's file has new prices, and still a typo. It goes up while people edit and look up rows.");
         Upload upload = table.openUpload(UploadOptions.DEFAULT);
         Traffic traffic = new Traffic(table, model);
         traffic.start();
@@ -107,6 +108,21 @@ final class Story {
         checkRows(List.of(PriceList.FIXED_ROW), result.version(), table.lookup(key, result.version()));
         say("   ok  %s still costs %s: a file that doesn't know of a fix can't undo it."
                 .formatted(key.getFirst(), PriceList.FIXED_PRICE));
+        checkClash(result);
+    }
+
+    private void checkClash(UploadResult result) {
+        String key = PriceList.key(PriceList.FIXED_ROW);
+        String inFile = PriceList.price(PriceList.FIXED_ROW, true);
+        List<String> listed = table.clashes(Paging.FIRST)
+                .all()
+                .map(clash -> clash.key() + " " + clash.fileRow().orElseThrow().get("price"))
+                .toList();
+        require(
+                result.clashes() == 1 && listed.equals(List.of(key + " " + inFile)),
+                "one clash should be counted and listed, but there are " + result.clashes() + " and " + listed);
+        say("   ok  The file's new price for it, %s, is listed as a clash, for someone to decide on."
+                .formatted(inFile));
     }
 
     private void checkLookups(List<Lookup> lookups) {

@@ -1,6 +1,9 @@
 package almanac.cli.upload;
 
+import almanac.client.OnClash;
+import almanac.client.UploadOptions;
 import almanac.client.UploadOptions.Duplicates;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -11,7 +14,7 @@ import picocli.CommandLine.Option;
 /** The API's options of an upload. */
 final class FileOptions {
     private static final Pattern API_SPELLING = Pattern.compile(
-            "(?<= )(base|on_conflict|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key"
+            "(?<= )(base|on_conflict|on_clash|allow_shrink|expect_rows|rename|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key"
                     + "|columns|skip_lines|comment|escape|quote|trim|report_lines)=");
 
     @Mixin
@@ -24,10 +27,34 @@ final class FileOptions {
     @Option(
             names = "--overwrite-edits",
             negatable = true,
-            description = "The file is the whole truth, and replaces earlier edits. By default, an edit stays"
-                    + " unless the file changed the same cell since the previous file.")
+            description = "The file is the whole truth, and all earlier edits end. By default they stay.")
     @Nullable
     Boolean overwriteEdits;
+
+    @Option(
+            names = "--on-clash",
+            paramLabel = "edit|file|refuse",
+            description =
+                    "Who wins where the file has a new value for an edited place. Default: the table's setting, or edit.")
+    @Nullable
+    OnClash onClash;
+
+    @Option(
+            names = "--allow-shrink",
+            negatable = true,
+            description = "Accept a file that has under half of the previous one's rows, or looks cut.")
+    @Nullable
+    Boolean allowShrink;
+
+    @Option(names = "--expect-rows", paramLabel = "N", description = "Refuse a file with any other number of rows.")
+    @Nullable
+    Long expectRows;
+
+    @Option(
+            names = "--rename",
+            paramLabel = "OLD:NEW",
+            description = "The table's column takes the file's name for it, and keeps its edits. May be repeated.")
+    List<String> renames = List.of();
 
     @Option(names = "--dry-run", description = "Commit nothing, and report what would change.")
     boolean dryRun;
@@ -62,11 +89,14 @@ final class FileOptions {
     @Mixin
     LayoutOptions layout = new LayoutOptions();
 
-    /** The options that were given, by their names in the API. */
+    /** The options that may be given once, by their names in the API. */
     Map<String, String> query() {
         Map<String, String> query = base.query();
         put(query, "key", key);
         put(query, "overwrite_edits", overwriteEdits);
+        put(query, "on_clash", onClash);
+        put(query, "allow_shrink", allowShrink);
+        put(query, "expect_rows", expectRows);
         put(query, "dry_run", dryRun ? "true" : null);
         put(query, "create", noCreate ? "false" : null);
         put(query, "duplicates", duplicates == null ? null : duplicates.name().toLowerCase(Locale.ROOT));
@@ -76,6 +106,15 @@ final class FileOptions {
         put(query, "charset", charset);
         query.putAll(layout.query());
         return query;
+    }
+
+    /** The client's form of {@code query}, with the options that may be repeated. */
+    UploadOptions toClient(Map<String, String> query, String idempotencyKey) {
+        UploadOptions options = BaseOptions.toClient(query, idempotencyKey);
+        for (String rename : renames) {
+            options = options.plus("rename", rename);
+        }
+        return options;
     }
 
     private static void put(Map<String, String> query, String name, @Nullable Object value) {

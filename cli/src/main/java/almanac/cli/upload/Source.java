@@ -4,12 +4,10 @@ import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.engine.port.Encoding;
 import almanac.server.csv.OtherFormats;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -56,20 +54,9 @@ final class Source implements AutoCloseable {
         return new Source(name, Files.newInputStream(copy), copy);
     }
 
-    /** Reads a file from its start. If it changes, the stream fails and never ends as if whole. */
-    InputStream reopen() {
-        try {
-            return new FilterInputStream(Files.newInputStream(Objects.requireNonNull(file))) {
-                @Override
-                public int read(byte[] buffer, int offset, int length) throws IOException {
-                    int read = in.read(buffer, offset, length);
-                    requireUnchanged();
-                    return read;
-                }
-            };
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    /** Only for a source that is a file. */
+    Path path() {
+        return Objects.requireNonNull(file);
     }
 
     String name() {

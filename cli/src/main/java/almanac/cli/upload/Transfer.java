@@ -29,16 +29,18 @@ final class Transfer {
 
     private final Table table;
     private final Source source;
+    private final FileOptions options;
     private final Map<String, String> query;
     private final Pace pace;
     private final Progress progress;
     private final Meter meter = new Meter();
     private @Nullable LineMap lineMap;
 
-    Transfer(Table table, Source source, Map<String, String> query, Pace pace, Progress progress) {
+    Transfer(Table table, Source source, FileOptions options, Pace pace, Progress progress) {
         this.table = table;
         this.source = source;
-        this.query = query;
+        this.options = options;
+        this.query = options.query();
         this.pace = pace;
         this.progress = progress;
     }
@@ -47,13 +49,13 @@ final class Transfer {
         try (Source file = source.rereadable()) {
             double sizeBytes = file.sizeBytes();
             progress.show(() -> meter.line(sizeBytes));
-            Csv body = meter.body(file::reopen, 1);
+            Csv body = meter.counting(Csv.of(file.path()), 1);
             Csv labelled = switch (file.compression()) {
                 case NONE -> body;
                 case GZIP -> body.gzipped();
                 case ZSTD -> body.zstdCompressed();
             };
-            return table.replace(labelled, BaseOptions.toClient(query, idempotencyKey));
+            return table.replace(labelled, options.toClient(query, idempotencyKey));
         }
     }
 
@@ -63,7 +65,7 @@ final class Transfer {
         // The splitter applies these. Each part is then RFC 4180 in UTF-8, with a sep= line above its header.
         ofParts.keySet().removeAll(List.of("charset", "columns", "comment", "escape", "quote"));
         ofParts.put("skip_lines", "1");
-        return table.openUpload(BaseOptions.toClient(ofParts, idempotencyKey));
+        return table.openUpload(options.toClient(ofParts, idempotencyKey));
     }
 
     /** Sends the parts that are needed, and returns how many there are in all. */

@@ -1,7 +1,6 @@
 package almanac.cli.upload;
 
 import static almanac.cli.terminal.Text.count;
-import static almanac.cli.terminal.Text.number;
 
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
@@ -11,6 +10,7 @@ import almanac.cli.terminal.TableCommand;
 import almanac.cli.terminal.Text;
 import almanac.client.AlmanacClientException;
 import almanac.client.OutcomeUnknownException;
+import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.UnavailableException;
 import almanac.client.Upload;
@@ -90,7 +90,7 @@ public final class UploadCommand extends TableCommand {
     private UploadResult upload(Table table, Source source) throws IOException, InterruptedException {
         Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel, compress);
         try (Progress progress = new Progress(quiet, () -> "Waiting for " + source.name())) {
-            Transfer transfer = new Transfer(table, source, options.query(), pace, progress);
+            Transfer transfer = new Transfer(table, source, options, pace, progress);
             // Only for a single request can the cluster tell whether a key comes back with the same content.
             if (idempotencyKey.given().isPresent() || (source.sizeBytes() <= pace.partBytes() && !compress)) {
                 return transfer.inOneRequest(idempotencyKey.value());
@@ -99,21 +99,22 @@ public final class UploadCommand extends TableCommand {
             if (identity.isEmpty()) {
                 return fromPipe(table, transfer);
             }
-            List<Object> request =
-                    List.of(connection.nodes(), table.name(), identity.get(), options.query(), partMegabytes);
-            return fromFile(transfer, Bookmark.of(request.toString()));
+            List<Object> request = List.of(
+                    connection.nodes(), table.name(), identity.get(), options.query(), options.renames, partMegabytes);
+            return fromFile(table, transfer, Bookmark.of(request.toString()));
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
         }
     }
 
-    private UploadResult fromFile(Transfer transfer, Bookmark bookmark) throws IOException, InterruptedException {
+    private UploadResult fromFile(Table table, Transfer transfer, Bookmark bookmark)
+            throws IOException, InterruptedException {
         Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
         Exit ifCutOff = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
         try {
             Upload upload = earlierKey
                     .map(transfer::open)
-                    .filter(earlier -> !earlier.status().state().equals("aborted"))
+                    .filter(earlier -> stillCounts(table, earlier))
                     .orElseGet(() -> transfer.open(remember(bookmark, idempotencyKey.value())));
             UploadStatus status = upload.status();
             UploadResult result;
@@ -137,6 +138,35 @@ public final class UploadCommand extends TableCommand {
         } catch (Failure | AlmanacClientException refused) {
             bookmark.remove();
             throw refused;
+        }
+    }
+
+    /** An interrupted run's outcome stands for this run's only while it says what the table holds. */
+    private boolean stillCounts(Table table, Upload earlier) {
+        UploadStatus status = earlier.status();
+        Optional<UploadResult> result = status.result();
+        if (result.isEmpty()) {
+            return !status.state().equals("aborted");
+        }
+        if (options.dryRun) {
+            return false;
+        }
+        boolean latest = isLatestUpload(table, result.get());
+        if (!latest) {
+            output.remark("An interrupted run had committed this file as version "
+                    + result.get().version() + ", but the table was replaced or dropped since. Uploading it again.");
+        }
+        return latest;
+    }
+
+    private static boolean isLatestUpload(Table table, UploadResult result) {
+        try {
+            return table.info().replacedAt() <= result.version();
+        } catch (RefusedException refused) {
+            if (!refused.code().equals("table_not_found")) {
+                throw refused;
+            }
+            return false;
         }
     }
 
@@ -208,25 +238,9 @@ public final class UploadCommand extends TableCommand {
     }
 
     private String describe(Table table, UploadResult result, long tookNanos) {
-        String edits = "Edited rows: %s put on top of the file, %s kept, %s overwritten."
-                .formatted(
-                        number(result.rebasedEdits()), number(result.keptEdits()), number(result.overwrittenEdits()));
-        if (options.dryRun) {
-            return "Dry run: nothing was committed.\n" + Text.outline(result.json());
-        }
-        String summary = "%s %s: %s, version %d, in %s."
-                .formatted(
-                        result.created() ? "Made" : "Replaced",
-                        table.name(),
-                        count(result.rows(), "row"),
-                        result.version(),
-                        Text.duration(tookNanos));
-        if (result.rebasedEdits() + result.keptEdits() + result.overwrittenEdits() > 0) {
-            summary += "\n" + edits + " To list them: almanac uploads edits " + table.name() + " " + result.upload();
-        }
-        return result.created()
-                ? summary
-                : summary + "\nTo take it back: almanac undo " + table.name() + " " + result.upload();
+        return options.dryRun
+                ? "Dry run: nothing was committed.\n" + Text.outline(result.json())
+                : Summary.of(table.name(), result, tookNanos);
     }
 
     private static Failure cutOff(Exit exit, AlmanacClientException cause, String cure) {

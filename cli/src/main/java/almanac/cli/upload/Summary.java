@@ -1,0 +1,61 @@
+package almanac.cli.upload;
+
+import static almanac.cli.terminal.Text.count;
+import static almanac.cli.terminal.Text.number;
+
+import almanac.cli.terminal.Text;
+import almanac.client.TableName;
+import almanac.client.UploadResult;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells people what an upload did, and what they can do about it. */
+final class Summary {
+    private Summary() {}
+
+    static String of(TableName table, UploadResult result, long tookNanos) {
+        List<String> lines = new ArrayList<>();
+        lines.add("%s %s: %s%s, version %d, in %s."
+                .formatted(
+                        result.created() ? "Made" : "Replaced",
+                        table,
+                        count(result.rows(), "row"),
+                        result.previousRows() > 0
+                                ? " (the previous file had " + number(result.previousRows()) + ")"
+                                : "",
+                        result.version(),
+                        Text.duration(tookNanos)));
+        if (result.created() && !result.columns().isEmpty()) {
+            lines.add(Text.inert(
+                    "Key: " + result.keyColumn() + ". Columns: " + String.join(", ", result.columns()) + "."));
+        }
+        if (result.rebasedEdits() + result.keptEdits() + result.overwrittenEdits() > 0) {
+            lines.add("Edited rows: %s put on top of the file, %s kept, %s overwritten."
+                            .formatted(
+                                    number(result.rebasedEdits()),
+                                    number(result.keptEdits()),
+                                    number(result.overwrittenEdits()))
+                    + " To list them: almanac uploads edits " + table + " " + result.upload());
+        }
+        if (result.clashes() > 0) {
+            lines.addAll(ofClashes(table, result));
+        }
+        if (!result.created()) {
+            lines.add("To take it back: almanac undo " + table + " " + result.upload());
+        }
+        return String.join("\n", lines);
+    }
+
+    /** The table's setting may have chosen the winner, so the counts tell it: only the file's winning overwrites. */
+    private static List<String> ofClashes(TableName table, UploadResult result) {
+        String clashed = "In " + count(result.clashes(), "row") + " an edit clashed with another value in this file";
+        if (result.overwrittenEdits() > 0) {
+            return List.of(clashed + ", and the file's value was taken.");
+        }
+        return List.of(
+                clashed + ", and the edit was kept.",
+                "  To see both values: almanac edits " + table + " --clashes",
+                "  To take the file's values: upload it again with --on-clash file, or for one row: almanac clear "
+                        + table + " KEY");
+    }
+}
