@@ -174,7 +174,9 @@ final class Exchange {
         mayHaveLanded = true;
         retryAfter(response.problem(), response.retryAfterNanos());
         // Seconds won't empty a disk, nor bring a version that two copies have already waited for.
-        if (last.code().equals("storage_full") || (last.code().equals("version_not_reached") && ++copiesBehind == 2)) {
+        if (last.code().equals("storage_full")
+                || last.code().equals("table_damaged")
+                || (last.code().equals("version_not_reached") && ++copiesBehind == 2)) {
             throw giveUp();
         }
         return null;

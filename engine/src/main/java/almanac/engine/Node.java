@@ -12,6 +12,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Peers;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.Scheduler;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Snapshots;
 import almanac.engine.storage.StoredFiles;
@@ -100,7 +101,11 @@ public record Node(
 
     /** The table as the mirror has it. */
     public Table table(TableName table) {
-        return snapshots.at(pointer(table).value());
+        return damage().explaining(table, () -> snapshots.at(pointer(table).value()));
+    }
+
+    public Damage damage() {
+        return new Damage(scheduler, catalog, files);
     }
 
     /** The table's settings and holders in the mirror. */

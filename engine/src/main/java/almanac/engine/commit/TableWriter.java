@@ -12,6 +12,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.history.History;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.storage.Damage;
 import almanac.engine.task.Tasks;
 import almanac.format.Table;
 import java.util.ArrayDeque;
@@ -48,6 +49,8 @@ final class TableWriter {
     private long queuedBytes;
     private boolean running;
     private @Nullable Committed state;
+    private long surveyedGeneration;
+    private boolean surveyedLoss;
 
     /** The table as of a generation of its pointer. */
     record Committed(Versioned<Pointer> pointer, Table table) {}
@@ -83,7 +86,7 @@ final class TableWriter {
         while (!queue.isEmpty()) {
             List<Waiting> batch = takeBatch();
             try {
-                commit(batch);
+                commitDespiteDamage(batch);
             } catch (RuntimeException | Error e) {
                 // A snapshot that is gone means only that this node's view of the table is too old.
                 Throwable failure = e instanceof MissingObjectException ? tooSlow() : e;
@@ -96,9 +99,12 @@ final class TableWriter {
     /** Edits go together, and anything else alone. While merges are behind, only what may overtake goes. */
     private List<Waiting> takeBatch() {
         while (areMergesBehind()) {
+            boolean isBeyondMerging = queue.stream().anyMatch(Waiting::asksForSalvage) && isDamaged();
             // One that has waited too long is taken only to be failed.
             Optional<Waiting> next = queue.stream()
-                    .filter(waiting -> waiting.mayOvertake() || !isPatient(waiting))
+                    .filter(waiting -> waiting.mayOvertake()
+                            || (isBeyondMerging && waiting.asksForSalvage())
+                            || !isPatient(waiting))
                     .findFirst();
             if (next.isPresent()) {
                 queue.remove(next.get());
@@ -126,12 +132,75 @@ final class TableWriter {
                 && merges.areBehind(requireNonNull(state).table().snapshot());
     }
 
+    /** It looks once for each state of the table. */
+    private boolean isDamaged() {
+        long generation = requireNonNull(state).pointer().generation();
+        if (surveyedGeneration != generation
+                && Tasks.attempt("survey", () -> surveyedLoss = node.damage().survey(name) != null)) {
+            surveyedGeneration = generation;
+        }
+        return surveyedLoss;
+    }
+
+    private void commitDespiteDamage(List<Waiting> batch) {
+        Waiting first = batch.getFirst();
+        Operation operation = first.write().operation();
+        // This node may remember a table that the builder can't read. One that sends a small file has just read it.
+        if (first.asksForSalvage()
+                && operation instanceof Operation.OpenUpload open
+                && open.file() == null
+                && !node.damage().hasHead(name)) {
+            salvage(first, node.damage().survey(name));
+        }
+        try {
+            commit(batch);
+        } catch (RuntimeException e) {
+            if (!Damage.isLoss(e) || !salvage(first, node.damage().survey(name))) {
+                throw e;
+            }
+            node.damage().explaining(name, () -> {
+                commit(batch);
+                return true;
+            });
+        }
+    }
+
+    /** Returns whether there was a loss. Throws unless the write may go on over it. */
+    private boolean salvage(Waiting waiting, Damage.@Nullable Loss loss) {
+        if (loss == null) {
+            return false;
+        }
+        if (!waiting.asksForSalvage() && loss.pointer().get().exists()) {
+            throw Damage.error();
+        }
+        Table known = loss.table() == null
+                        && state != null
+                        && state.pointer().generation() == loss.pointer().generation()
+                ? state.table()
+                : loss.table();
+        Draft draft = Salvage.draft(
+                loss,
+                known,
+                waiting.write().operation(),
+                node.settings().seed(),
+                this::draftOn,
+                on -> new TableOperations(node, history, on));
+        if (!isPatient(waiting) || !swap(draft)) {
+            throw tooSlow();
+        }
+        return true;
+    }
+
+    private Draft draftOn(Committed before) {
+        return new Draft(node, name, before, packs.lastRevision());
+    }
+
     private void commit(List<Waiting> batch) {
         List<Waiting> open = new ArrayList<>(batch);
         while (dropOverdue(open)) {
-            Draft draft = new Draft(node, name, load(), packs.lastRevision());
+            Draft draft = draftOn(load());
             List<Outcome> outcomes = prepare(draft, open);
-            if (!draft.hasChanges() || swap(draft)) {
+            if (!draft.hasChanges() || swap(merged(draft, open.getFirst()))) {
                 for (int index = 0; index < open.size(); index++) {
                     open.get(index).outcome().complete(outcomes.get(index));
                 }
@@ -152,9 +221,20 @@ final class TableWriter {
         return new RowEdits(node, draft).apply(edits);
     }
 
+    /** A lost run stops edits, which no copy could show, but not the writes that lead to the table's replacement. */
+    private Draft merged(Draft draft, Waiting first) {
+        try {
+            draft.mergeSmallRuns(merges);
+        } catch (RuntimeException e) {
+            if (first.isEdit() || !Damage.isLoss(e)) {
+                throw e;
+            }
+        }
+        return draft;
+    }
+
     /** Returns whether the draft is known to be committed. */
     private boolean swap(Draft draft) {
-        draft.mergeSmallRuns(merges);
         Packs.Pack pack = packs.open();
         Draft.Placed placed = draft.placeIn(pack);
         switch (node.await(pack.swapWhenSaved(placed.swap()))) {

@@ -160,7 +160,7 @@ final class UploadOperations {
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
         draft.authorize(upload.request());
         upload.check(table, replacement);
-        return new Rebaser(node, replacement, null).advance(table, soFar);
+        return new Rebaser(node, draft.name(), replacement, null).advance(table, soFar);
     }
 
     private Outcome.Ended replaceBase(

@@ -28,6 +28,10 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
         };
     }
 
+    boolean asksForSalvage() {
+        return Salvage.isAskedBy(write.operation());
+    }
+
     String tenant() {
         return write.table().tenant();
     }

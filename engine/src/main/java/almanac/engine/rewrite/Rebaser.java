@@ -2,7 +2,9 @@ package almanac.engine.rewrite;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
+import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.task.Tasks;
@@ -31,13 +33,15 @@ public final class Rebaser {
     private static final int PARTITIONS_AT_ONCE = 4;
 
     private final Node node;
+    private final TableName name;
     private final Replacement replacement;
     private final @Nullable Supplier<ObjectWriter> objects;
     private final Lane lane;
 
     /** The committer gives no {@code objects}: its output goes into the pack. */
-    public Rebaser(Node node, Replacement replacement, @Nullable Supplier<ObjectWriter> objects) {
+    public Rebaser(Node node, TableName name, Replacement replacement, @Nullable Supplier<ObjectWriter> objects) {
         this.node = node;
+        this.name = name;
         this.replacement = replacement;
         this.objects = objects;
         this.lane = objects == null ? Lane.PROMPT : Lane.BULK;
@@ -45,6 +49,18 @@ public final class Rebaser {
 
     /** Extends the work so far to the table's version. Throws the upload's refusal if the edits give cause for one. */
     public Rebased advance(Table table, Rebased soFar) {
+        try {
+            return round(table, soFar);
+        } catch (RuntimeException e) {
+            Damage.Loss loss = Damage.isLoss(e) ? node.damage().survey(name) : null;
+            if (loss == null) {
+                throw e;
+            }
+            return round(Remains.of(table, loss, soFar.terms()), soFar);
+        }
+    }
+
+    private Rebased round(Table table, Rebased soFar) {
         List<Run> runs = new ArrayList<>(table.snapshot().edits());
         runs.removeIf(run -> run.newest() <= soFar.through());
         if (runs.isEmpty()) {

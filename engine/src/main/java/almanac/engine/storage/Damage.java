@@ -1,19 +1,141 @@
 package almanac.engine.storage;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
+import almanac.format.Address;
+import almanac.format.Base;
 import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
+import almanac.format.Run;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Tells a file that is lost from one that is out of reach. */
-public final class Damage {
-    private Damage() {}
+/**
+ * Finds out whether the store has lost files of a table. One failed read doesn't tell, since a node that is behind may
+ * ask for what the cleaner has rightly taken. It reads past the cache. Tasks only.
+ */
+public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
+    private static final int READS_AT_ONCE = 32;
+
+    /**
+     * What a table's current snapshot names, and the store lacks.
+     *
+     * @param table null if the snapshot itself is lost, or the file that holds its base
+     */
+    public record Loss(Versioned<Pointer> pointer, @Nullable Table table, Set<FileRef> files) {
+        public boolean hits(Run run) {
+            return run.files().stream().anyMatch(files::contains);
+        }
+    }
 
     /** Whether a read failed because the store has no sound copy, so that trying again won't help. */
     public static boolean isLoss(Throwable failure) {
         Throwable cause = AlmanacException.unwrap(failure);
         return cause instanceof MissingObjectException
                 || cause instanceof CorruptFileException
-                || (cause instanceof AlmanacException e && e.problem().details().containsKey(ObjectStore.ALL_CORRUPT));
+                || (cause instanceof AlmanacException e
+                        && (e.code() == ErrorCode.TABLE_DAMAGED
+                                || e.problem().details().containsKey(ObjectStore.ALL_CORRUPT)));
+    }
+
+    public static AlmanacException error() {
+        return ErrorCode.TABLE_DAMAGED.because("The store has lost files of this table, so some of its rows or edits"
+                + " can't be read. Upload a file with overwrite_edits=true to replace all of them, or drop the table.");
+    }
+
+    /** Runs a read of a table, and throws {@code TABLE_DAMAGED} if that is why it fails. */
+    public <T> T explaining(TableName name, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (RuntimeException e) {
+            throw isLoss(e) && survey(name) != null ? error() : e;
+        }
+    }
+
+    /** Null if nothing is known to be lost. */
+    public @Nullable Loss survey(TableName name) {
+        Versioned<Pointer> before = latest(name);
+        Table table = read(before);
+        Set<FileRef> lost = table == null ? Set.of() : lostAmong(filesOf(table));
+        if (before.value() == null || (table != null && lost.isEmpty())) {
+            return null;
+        }
+        // What is named before and after a failed read was owed throughout.
+        Versioned<Pointer> after = latest(name);
+        if (after.generation() == before.generation()) {
+            return new Loss(after, table, lost);
+        }
+        Table later = read(after);
+        if (later == null) {
+            return null;
+        }
+        Set<FileRef> stillNamed = new HashSet<>(filesOf(later));
+        stillNamed.retainAll(lost);
+        return stillNamed.isEmpty() ? null : new Loss(after, later, stillNamed);
+    }
+
+    /** Whether the mirror's snapshot of a table and the file that holds its base can be read. */
+    public boolean hasHead(TableName name) {
+        Versioned<Pointer> pointer = catalog.read(Pointer.FAMILY, name.toString());
+        return pointer.value() == null || read(pointer) != null;
+    }
+
+    private Versioned<Pointer> latest(TableName name) {
+        catalog.sync();
+        return catalog.read(Pointer.FAMILY, name.toString());
+    }
+
+    private @Nullable Table read(Versioned<Pointer> pointer) {
+        byte[] bytes = pointer.value() == null ? null : probe(pointer.get().snapshot(), true);
+        if (bytes == null) {
+            return null;
+        }
+        Snapshot snapshot = Snapshot.decode(bytes);
+        byte[] base = probe(snapshot.base(), true);
+        return base == null ? null : new Table(snapshot, Base.decode(base));
+    }
+
+    private static List<FileRef> filesOf(Table table) {
+        List<FileRef> all = table.snapshot().files();
+        all.addAll(table.base().files());
+        return all;
+    }
+
+    private Set<FileRef> lostAmong(List<FileRef> all) {
+        Set<FileRef> lost = new HashSet<>();
+        Tasks.forEach(scheduler, all.size(), READS_AT_ONCE, index -> {
+            FileRef file = all.get(index);
+            if (probe(file, !(file.address() instanceof Address.Stored)) == null) {
+                lost.add(file);
+            }
+        });
+        return lost;
+    }
+
+    /** Null if the file is lost. */
+    private byte @Nullable [] probe(FileRef file, boolean whole) {
+        try {
+            return scheduler.await(
+                    whole ? files.readOnce(file, Lane.PROMPT) : files.range(file, file.length() - 1, 1, Lane.PROMPT));
+        } catch (RuntimeException e) {
+            if (isLoss(e)) {
+                return null;
+            }
+            throw e;
+        }
     }
 }

@@ -3,6 +3,7 @@ package almanac.engine.task;
 import almanac.engine.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Scheduler;
+import almanac.format.CorruptFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,8 @@ public final class Tasks {
             return true;
         } catch (AlmanacException | MissingObjectException e) {
             LOG.debug("{} was put off: {}", name, e.getMessage());
+        } catch (CorruptFileException e) {
+            LOG.warn("{} met a damaged file: {}", name, e.getMessage());
         } catch (RuntimeException | Error e) {
             LOG.warn("{} failed", name, e);
         }

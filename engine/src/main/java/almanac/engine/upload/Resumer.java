@@ -158,7 +158,7 @@ final class Resumer {
             if (!e.code().isRefusal() && !sorter.isSound()) {
                 return passOn(workflow, e);
             }
-            if (!e.code().isRefusal() && e.code() != ErrorCode.STORAGE_FULL) {
+            if (!e.code().isRefusal() && e.code() != ErrorCode.STORAGE_FULL && e.code() != ErrorCode.TABLE_DAMAGED) {
                 throw e;
             }
             return workflow.fail(e.problem());

@@ -139,14 +139,16 @@ final class UploadWorkflow {
     }
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
-        Rebaser rebaser = new Rebaser(node, replacement, () -> objects);
+        Rebaser rebaser = new Rebaser(node, upload.table(), replacement, () -> objects);
         Table table = checkedTable();
         upload.check(table, replacement);
         Rebased rebased = rebaser.advance(
                 table, Rebased.nothing(upload.terms(node.scheduler().wallMillis())));
         if (upload.options().dryRun()) {
             List<Layer> after = Table.layers(rebased.editsOver(table, replacement), replacement.file());
-            Preview preview = Preview.compare(node, table, replacement, after);
+            Table before = table;
+            Preview preview =
+                    node.damage().explaining(upload.table(), () -> Preview.compare(node, before, replacement, after));
             UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
             return close(result.end(Upload.State.ABORTED, rebased, digest));
         }

@@ -74,7 +74,7 @@ final class Auditor {
         cluster.objects.afterEachDeletion(this::checkNothingOwedIsGone);
     }
 
-    /** For a script that makes versions jump, as only a recovery does. */
+    /** For a script that destroys files, or makes versions jump as only a recovery does. */
     void stop() {
         stopped = true;
     }
@@ -354,6 +354,9 @@ final class Auditor {
     }
 
     private void checkNothingOwedIsGone() {
+        if (stopped) {
+            return;
+        }
         forgetExpired();
         Set<FileRef> owed = new HashSet<>();
         retained.values().forEach(saved -> owed.addAll(saved.files()));

@@ -62,6 +62,22 @@ final class FakeObjects {
         return bytes;
     }
 
+    /** Destroys one file. In a pack it leaves zeros, as a short segment would. */
+    void lose(FileRef file) {
+        world.hasDamage = true;
+        if (file.address() instanceof Address.Packed(long claim, int pack, int offset)) {
+            boolean folded = isSaved(ObjectNames.segment(claim));
+            int from = folded ? pack + offset : offset;
+            Arrays.fill(
+                    objects.get(folded ? ObjectNames.segment(claim) : ObjectNames.pack(claim, pack)),
+                    from,
+                    from + file.length(),
+                    (byte) 0);
+        } else {
+            objects.remove(ObjectNames.of((Address.Stored) file.address()));
+        }
+    }
+
     /** The processes whose probes of the store go unanswered. */
     final Set<Life> outOfReachOf = new HashSet<>();
 

@@ -1,0 +1,85 @@
+package almanac.engine.commit;
+
+import almanac.engine.storage.Damage;
+import almanac.engine.upload.SmallFile;
+import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadOptions;
+import almanac.format.Base;
+import almanac.format.Commit;
+import almanac.format.Schema;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit that lets a damaged table be dropped or overwritten. It gives up the outcomes that are lost, and never a row
+ * that can still be read. If the snapshot itself is lost, nothing can, so the table is dropped.
+ */
+final class Salvage {
+    private Salvage() {}
+
+    /** Whether the write itself says that all the table's rows and edits may go. */
+    static boolean isAskedBy(Operation operation) {
+        if (operation instanceof Operation.OpenUpload(Upload upload, SmallFile _)) {
+            UploadOptions options = upload.options();
+            return Boolean.TRUE.equals(options.overwriteEdits())
+                    && !upload.isRestore()
+                    && !options.dryRun()
+                    && options.create()
+                    && options.base() == null;
+        }
+        return operation instanceof Operation.DropTable;
+    }
+
+    /**
+     * @param known the table at the loss's pointer, from the store or from memory
+     * @param seed for a table that starts anew
+     */
+    static Draft draft(
+            Damage.Loss loss,
+            @Nullable Table known,
+            Operation operation,
+            long seed,
+            Function<TableWriter.Committed, Draft> drafts,
+            Function<Draft, TableOperations> operations) {
+        Table table = known != null ? known : standIn(loss, seed);
+        Draft draft = drafts.apply(new TableWriter.Committed(loss.pointer(), table));
+        if (known != null || !table.exists()) {
+            draft.set(withoutLostOutcomes(table, loss));
+        } else if (operation instanceof Operation.OpenUpload(Upload upload, SmallFile _)) {
+            // Unlike a drop that was asked for, this keeps the table's settings.
+            draft.replace(
+                    Commit.Kind.DROP, upload.request().token(), 0, 0, draft.nextBase(Base.NONE.content()), List.of());
+        } else {
+            operations.apply(draft).apply(operation);
+        }
+        return draft;
+    }
+
+    /** The base is written again, since it may be left only in memory. */
+    private static Table withoutLostOutcomes(Table table, Damage.Loss loss) {
+        Snapshot was = table.snapshot();
+        return new Table(
+                new Snapshot(
+                        was.version(),
+                        was.seed(),
+                        table.base().encode(),
+                        was.edits(),
+                        was.outcomes().stream().filter(run -> !loss.hits(run)).toList(),
+                        was.purgedThrough(),
+                        was.commit(),
+                        was.links()),
+                table.base());
+    }
+
+    /** All that the pointer tells. The columns of one that exists are never saved. */
+    private static Table standIn(Damage.Loss loss, long seed) {
+        long version = loss.pointer().get().version();
+        Base.Content content =
+                loss.pointer().get().exists() ? Base.Live.empty(new Schema(List.of("key"), 0)) : Base.NONE.content();
+        Base base = new Base(version, version, content, List.of(), version + 1);
+        return new Table(Snapshot.none(seed).numbered(version), base);
+    }
+}

@@ -1,0 +1,48 @@
+package almanac.engine.rewrite;
+
+import almanac.engine.storage.Damage;
+import almanac.format.Base;
+import almanac.format.FileLayer;
+import almanac.format.Run;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import almanac.format.Terms;
+import java.util.List;
+
+/** What an upload meets in place of a damaged table. It is only read, and never saved. */
+final class Remains {
+    private Remains() {}
+
+    /** Throws {@code TABLE_DAMAGED} unless the upload would end every edit that is lost. */
+    static Table of(Table table, Damage.Loss loss, Terms terms) {
+        Snapshot was = table.snapshot();
+        boolean endsEarlierEdits = terms.earlier() == Terms.Earlier.END || terms.earlier() == Terms.Earlier.GIVE_WAY;
+        if (!endsEarlierEdits
+                || was.edits().stream().anyMatch(run -> loss.hits(run) && run.newest() > terms.base())
+                || !(table.base().content() instanceof Base.Live live)) {
+            throw Damage.error();
+        }
+        FileLayer file = live.file().files().stream().anyMatch(loss.files()::contains) ? FileLayer.EMPTY : live.file();
+        Base base = table.base();
+        return new Table(
+                new Snapshot(
+                        was.version(),
+                        was.seed(),
+                        was.base(),
+                        sound(was.edits(), loss),
+                        was.outcomes(),
+                        was.purgedThrough(),
+                        was.commit(),
+                        was.links()),
+                new Base(
+                        base.version(),
+                        base.replacedAt(),
+                        new Base.Live(live.schema(), file, sound(live.notes(), loss), live.renames()),
+                        base.past(),
+                        base.oldestVersion()));
+    }
+
+    private static List<Run> sound(List<Run> runs, Damage.Loss loss) {
+        return runs.stream().filter(run -> !loss.hits(run)).toList();
+    }
+}

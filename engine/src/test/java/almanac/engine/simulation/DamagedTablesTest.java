@@ -1,0 +1,176 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.commit.Edit;
+import almanac.engine.task.Troubles;
+import almanac.format.FileRef;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The store loses a file of a table, and all nodes restart with empty disks, so that none remembers it. */
+class DamagedTablesTest {
+    private static final TableName OTHER = new TableName("other", "stock");
+
+    enum Lost {
+        SNAPSHOT,
+        DATA_FILES,
+        EDITS,
+        OUTCOMES
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damagedTableCanBeDroppedAndMadeAgain(Lost lost) {
+        afterLosing(lost, scene -> {
+            assertThat(scene.drop()).isEqualTo(3);
+            assertThat(scene.replace("", file(1, "9")).version()).isEqualTo(4);
+            assertSound(scene, "k0,9");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damagedTableIsReplacedOnlyByAnUploadThatGivesUpItsEdits(Lost lost) {
+        afterLosing(lost, scene -> {
+            assertThatThrownBy(() -> scene.replace("", file(1, "8")))
+                    .hasMessageContainingAll("table_damaged", "overwrite_edits=true");
+            assertThat(version(scene)).isEqualTo(2);
+
+            scene.replace("overwrite_edits=true", file(1, "9"));
+            assertSound(scene, "k0,9");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void damagedTableIsReplacedInOneRequest(Lost lost) {
+        afterLosing(lost, scene -> {
+            scene.send(scene.upload(TABLE, "overwrite_edits=true", file(1, "9")));
+            assertSound(scene, "k0,9");
+        });
+    }
+
+    @Test
+    void dryRunAndRestoreDoNotDropATableWhoseSnapshotIsLost() {
+        afterLosing(Lost.SNAPSHOT, scene -> {
+            assertRefused(
+                    ErrorCode.TABLE_DAMAGED, () -> scene.replace("overwrite_edits=true&dry_run=true", file(1, "9")));
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.restore(1));
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.put("k0", "a=5"));
+            assertRefused(ErrorCode.TABLE_DAMAGED, scene::rows);
+            assertThat(version(scene)).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void tableWhoseMergesCanNeverCatchUpCanBeDropped() {
+        Scene.large(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.auditor.stop();
+            Network.Hold merges = scene.network.holdRequests(Scene.starting("Merge"));
+            for (int row = 0;
+                    scene.outside.awaitDone(scene.start(scene.edit(TABLE, Edit.Op.PUT, "k" + row, "a=2")), 1000); ) {
+                row++;
+            }
+            scene.outside.sleep(100);
+            Snapshot snapshot = scene.call(engine -> engine.node().table(TABLE).snapshot());
+            assertThat(Math.max(snapshot.edits().size(), snapshot.outcomes().size()))
+                    .isEqualTo(49);
+            scene.cluster.machines.forEach(Machine::crash);
+            Stream.concat(snapshot.edits().stream(), snapshot.outcomes().stream())
+                    .forEach(run -> run.files().forEach(scene.cluster.objects::lose));
+            merges.stop();
+            restart(scene);
+
+            assertThat(scene.drop()).isEqualTo(snapshot.version() + 1);
+        });
+    }
+
+    @Test
+    void cleanerGoesOnBesideATableThatItCannotReadAndSparesItsFiles() {
+        afterLosing(Lost.SNAPSHOT, scene -> {
+            List<String> spared = scene.cluster.objects.names("base/");
+            scene.send(scene.upload(OTHER, "", file(20, "1")));
+            List<String> replaced = scene.cluster.objects.names("base/").stream()
+                    .filter(name -> !spared.contains(name))
+                    .toList();
+            scene.outside.sleep(3000);
+            scene.send(scene.upload(OTHER, "", file(20, "2")));
+            scene.outside.sleep(2 * Troubles.LASTING_MILLIS);
+
+            assertThat(scene.cluster.objects.names("base/")).containsAll(spared).doesNotContainAnyElementsOf(replaced);
+            assertThat(scene.cluster.with(Role.BUILD).stream()
+                            .flatMap(builder -> builder.life.troubles().lasting().stream()))
+                    .anyMatch(trouble -> trouble.subject().equals(TABLE.toString()));
+            assertThat(scene.cluster.with(Role.SERVE))
+                    .allSatisfy(server -> assertThat(server.life.troubles().lasting())
+                            .extracting(Troubles.Trouble::subject)
+                            .containsExactly(TABLE.toString()));
+        });
+    }
+
+    private static void afterLosing(Lost lost, Consumer<Scene> script) {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.put("k0", "a=2");
+            scene.outside.sleep(100);
+            scene.auditor.stop();
+            Node node = scene.front.engine.node();
+            Table table = scene.call(_ -> node.table(TABLE));
+            List<FileRef> files = switch (lost) {
+                case SNAPSHOT -> List.of(node.pointer(TABLE).get().snapshot());
+                case DATA_FILES -> table.base().file().files();
+                case EDITS -> table.snapshot().edits().getLast().files();
+                case OUTCOMES -> table.snapshot().outcomes().getLast().files();
+            };
+            scene.cluster.machines.forEach(Machine::crash);
+            files.forEach(scene.cluster.objects::lose);
+            restart(scene);
+            script.accept(scene);
+        });
+    }
+
+    private static void restart(Scene scene) {
+        for (Machine machine : scene.cluster.machines) {
+            machine.files.clear();
+            machine.start();
+        }
+        scene.cluster.within(
+                10_000,
+                "all nodes are ready",
+                () -> scene.cluster.machines.stream().allMatch(machine -> machine.engine.isReady()));
+    }
+
+    private static long version(Scene scene) {
+        return scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).version();
+    }
+
+    private static void assertSound(Scene scene, String row) {
+        assertThat(scene.rows()).containsExactly(row);
+        long version = scene.put("new", "a=1");
+        scene.cluster.within(
+                5000,
+                "the copies catch up",
+                () -> scene.cluster.with(Role.SERVE).stream()
+                        .map(server -> Scene.copy(server, "new"))
+                        .allMatch(answer -> answer != null && answer.version() == version));
+        assertThat(scene.<Object>call(engine -> engine.node().damage().survey(TABLE) == null))
+                .isEqualTo(true);
+    }
+}
