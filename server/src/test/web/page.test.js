@@ -215,7 +215,7 @@ describe("the web page", { timeout: 600_000 }, () => {
   it("notices a colleague's change that lands between its check and its write", async () => {
     await openTable();
     let raced = false;
-    await page.route("**/rows/web-1", async (route) => {
+    await page.route(/\/row\?key=web-1$/, async (route) => {
       if (!raced) await colleagueSets("web-1", { tier: "theirs" });
       raced = true;
       await route.continue();
@@ -233,7 +233,7 @@ describe("the web page", { timeout: 600_000 }, () => {
     await openTable();
     /** @type {string[]} */
     const keys = [];
-    await page.route("**/rows/web-1", async (route) => {
+    await page.route(/\/row\?key=web-1$/, async (route) => {
       keys.push(route.request().headers()["idempotency-key"]);
       const response = await route.fetch();
       await (keys.length === 1 ? route.abort() : route.fulfill({ response }));
@@ -248,7 +248,7 @@ describe("the web page", { timeout: 600_000 }, () => {
 
   it("shows markup as text, edits any key, and exports formulas inert for spreadsheets", async () => {
     const markup = "<img src=x onerror=alert(1)><b>bold</b>";
-    const csv = `<i>key</i>,__proto__,sum\n<u>a/b?c#%</u>,${markup},=1+1\n`;
+    const csv = `<i>key</i>,__proto__,sum\n../<u>a/b?c#%</u>,${markup},=1+1\n`;
     await openTable(csv);
     const elements = page.locator("main, dialog").locator("img, b, i, u");
     await typeInto(markup, `${markup}!`);
@@ -260,9 +260,9 @@ describe("the web page", { timeout: 600_000 }, () => {
     await button("Cancel").click();
 
     await button("Export").click();
+    await page.getByLabel("Exact CSV").check();
     assert.deepEqual(await download(), { fileName: `${name}.v2.csv`, text: csv.replace("</b>", "</b>!") });
     await button("Export").click();
-    await page.getByLabel("For a spreadsheet").check();
     assert.match((await download()).text, /,'=1\+1\n$/);
 
     await dropFile("markup.csv", csv.replace("bold", "new"));

@@ -17,17 +17,21 @@ const BLOB_LIFETIME_MILLIS = 60_000;
  * @param {number} version
  */
 export async function offerExport(table, version) {
-  const exact = element("input", { type: "radio", name: "form", checked: true });
-  const spreadsheet = element("input", { type: "radio", name: "form" });
+  const spreadsheet = element("input", { type: "radio", name: "form", checked: true });
+  const exact = element("input", { type: "radio", name: "form" });
   const { description } = table;
   const large = !description || description.rows * description.columns.length >= STREAMED_CELLS;
   const accepted = await confirm(
     { title: `Export version ${version}`, accept: "Download" },
-    choice(exact, "Exact CSV", "Every cell as it is stored. It uploads back unchanged."),
     choice(
       spreadsheet,
       "For a spreadsheet",
       "A cell that would run as a formula gets an apostrophe in front, which stays if you upload the file.",
+    ),
+    choice(
+      exact,
+      "Exact CSV",
+      "Every cell as it is stored, so it uploads back unchanged. A spreadsheet would run the formulas in it.",
     ),
     large &&
       !window.showSaveFilePicker &&

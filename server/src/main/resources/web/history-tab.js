@@ -82,7 +82,7 @@ export function historyTab(table, signal) {
       badge(...KINDS[kind]),
       rowsOf(commit),
       time(commit.time),
-      element("code", {}, commit.token),
+      element("span", { title: commit.token }, commit.token_names.join(", ")),
       actions,
     );
   };

@@ -147,11 +147,14 @@ async function createTenant() {
 /** @param {string} tenantPath */
 async function issueToken(tenantPath) {
   const access = select({ write: "Read and write", read: "Read only" });
+  const name = element("input", { placeholder: "nightly job", maxLength: 100 });
   let issued = { id: "", token: "" };
   const action = async () => {
-    issued = await write("POST", `${tenantPath}/tokens`, { body: { access: access.value } });
+    issued = await write("POST", `${tenantPath}/tokens`, {
+      body: { access: access.value, name: name.value || undefined },
+    });
   };
-  if (await confirm({ title: "New token", accept: "Issue", action }, field("Access", access))) {
+  if (await confirm({ title: "New token", accept: "Issue", action }, field("Access", access), field("Name", name))) {
     const secret = element("input", { value: issued.token, readOnly: true, autofocus: true });
     inform(
       "Copy the token now",

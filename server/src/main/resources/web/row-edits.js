@@ -11,13 +11,8 @@ const MAX_RACES = 8;
 
 /** @typedef {import("./table.js").Table} Table */
 
-/** @param {string} key */
-function rowPath(key) {
-  if (key === "." || key === "..") {
-    throw new Error(`A browser can't put the key "${key}" in an address. Edit this row with the almanac command.`);
-  }
-  return `/rows/${encodeURIComponent(key)}`;
-}
+/** It takes the key in the query: browsers and proxies rewrite paths, which makes `..` another resource. */
+const ROW = "/row";
 
 /**
  * Runs a conditional write on the current row, again if another write gets in between.
@@ -28,7 +23,7 @@ function rowPath(key) {
  */
 async function onCurrentRow(table, key, attempt) {
   for (let races = 0; races < MAX_RACES; races++) {
-    const lookUp = () => readTagged(table.path + rowPath(key), { query: { min_version: table.version } });
+    const lookUp = () => readTagged(table.path + ROW, { query: { key, min_version: table.version } });
     const found = await persist(lookUp).catch((error) => {
       if (hasCode(error, "row_not_found")) return null;
       throw error;
@@ -64,14 +59,14 @@ export function saveCell(table, key, seen, column, value) {
         unasked: true,
       };
       if (!(await confirm(question, changesTable([{ key, before: null, after: body }])))) return null;
-      return { version: await table.commit("PUT", rowPath(key), { body, headers }), replaced: before };
+      return { version: await table.commit("PUT", ROW, { query: { key }, body, headers }), replaced: before };
     }
     const theirs = cellOf(row, column);
     if (theirs === value) return null;
     if (theirs !== known && !(await prefersOwn(key, column, before, theirs, value))) return null;
     known = theirs;
     return {
-      version: await table.commit("PATCH", rowPath(key), { body: { [column]: value }, headers }),
+      version: await table.commit("PATCH", ROW, { query: { key }, body: { [column]: value }, headers }),
       replaced: theirs,
     };
   });
@@ -113,7 +108,7 @@ export function addRow(table, key, row) {
   return onCurrentRow(table, key, async (existing, headers) => {
     const question = { title: "That key already has a row", accept: "Replace it", danger: true, unasked: true };
     if (existing && !(await confirm(question, changesTable([{ key, before: existing, after: row }])))) return null;
-    return table.commit("PUT", rowPath(key), { body: row, headers });
+    return table.commit("PUT", ROW, { query: { key }, body: row, headers });
   });
 }
 
@@ -135,6 +130,6 @@ export function deleteRow(table, key, seen) {
       unasked: true,
     };
     if (changed && !(await confirm(question, changesTable([{ key, before: seen, after: row }])))) return null;
-    return { version: await table.commit("DELETE", rowPath(key), { headers }), row };
+    return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row };
   });
 }

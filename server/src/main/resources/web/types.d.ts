@@ -39,6 +39,7 @@ interface Commit {
   time: string;
   kind: "create" | "edit" | "replace" | "restore" | "drop" | "recover";
   token: string;
+  token_names: string[];
   inserts: number;
   deletes: number;
   rows: number;

@@ -1,5 +1,6 @@
 package almanac.cli.api;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -48,6 +49,50 @@ class AccessTest extends ApiContract {
         admin.delete("/v1/tokens/" + id).fails(404, "not_found");
         admin.delete(tenant + "/tokens/" + id).ok();
         http.as(token).get("/v1/whoami").fails(401, "unauthorized");
+    }
+
+    @Test
+    void tokensAreListedAndShownInTheHistoryByName() {
+        JsonNode named = admin.post(tenant + "/tokens", "{'access':'write','name':'nightly job'}").ok();
+        String id = named.required("id").asString();
+        String secret = named.required("token").asString();
+        admin.post(tenant + "/tokens", "{'access':'read','name':'two\\nlines'}").fails(400, "invalid_request");
+        http.as(secret).post(table + "/replace", PRICES).ok();
+
+        List<JsonNode> listed = admin.all(tenant + "/tokens?limit=1", "tokens");
+        assertThat(listed).hasSize(2).noneMatch(token -> token.toString().contains(secret));
+        JsonNode entry = listed.get(column(listed, "id").indexOf(id));
+        assertHas(entry, "{'name':'nightly job','access':'write','suspended':false}");
+        assertThat(Instant.parse(entry.required("created").asString())).isAfter(Instant.EPOCH);
+        assertThat(column(admin.all("/v1/tokens?limit=100", "tokens"), "id")).doesNotContain(id);
+        assertThat(column(admin.all("/v1/tokens?all=true", "tokens"), "id")).contains(id);
+        http.get(tenant + "/tokens").fails(403, "forbidden");
+
+        admin.delete(tenant + "/tokens/" + id).ok();
+        assertThat(column(admin.all(tenant + "/tokens?limit=1", "tokens"), "id")).hasSize(1).doesNotContain(id);
+        assertHas(http.get(table + "/history").ok().at("/commits/0"), "{'token_names':['nightly job']}");
+    }
+
+    @Test
+    void uploadDoesNotCommitOnceItsTokenIsRevoked() {
+        replace("", PRICES).ok();
+        JsonNode leaked = admin.post(tenant + "/tokens", "{'access':'write'}").ok();
+        Http thief = http.as(leaked.required("token").asString());
+        String upload = table + "/uploads/" + thief.post(table + "/uploads", "").ok().required("upload").asString();
+        thief.put(upload + "/parts/1", PRICES.replace("Apple", "Spam")).ok();
+        admin.delete(tenant + "/tokens/" + leaked.required("id").asString()).ok();
+
+        http.post(upload + "/commit", "{'parts':1}").fails(401, "unauthorized");
+        assertThat(http.get(table).version()).isEqualTo(1);
+    }
+
+    @Test
+    void tokenForMetricsReadsNoRows() {
+        replace("", PRICES).ok();
+        Http scraper = http.as(admin.post("/v1/tokens", "{'access':'metrics'}").ok().required("token").asString());
+        assertThat(scraper.get("/metrics").text()).contains("# TYPE");
+        scraper.get(table + "/rows/a").fails(403, "forbidden");
+        assertThat(scraper.get("/v1/placement").text()).doesNotContain(tenantName);
     }
 
     @Test
