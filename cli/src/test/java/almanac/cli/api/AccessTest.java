@@ -1,8 +1,8 @@
 package almanac.cli.api;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -53,7 +53,8 @@ class AccessTest extends ApiContract {
 
     @Test
     void tokensAreListedAndShownInTheHistoryByName() {
-        JsonNode named = admin.post(tenant + "/tokens", "{'access':'write','name':'nightly job'}").ok();
+        JsonNode named = admin.post(tenant + "/tokens", "{'access':'write','name':'nightly job'}")
+                .ok();
         String id = named.required("id").asString();
         String secret = named.required("token").asString();
         admin.post(tenant + "/tokens", "{'access':'read','name':'two\\nlines'}").fails(400, "invalid_request");
@@ -69,7 +70,9 @@ class AccessTest extends ApiContract {
         http.get(tenant + "/tokens").fails(403, "forbidden");
 
         admin.delete(tenant + "/tokens/" + id).ok();
-        assertThat(column(admin.all(tenant + "/tokens?limit=1", "tokens"), "id")).hasSize(1).doesNotContain(id);
+        assertThat(column(admin.all(tenant + "/tokens?limit=1", "tokens"), "id"))
+                .hasSize(1)
+                .doesNotContain(id);
         assertHas(http.get(table + "/history").ok().at("/commits/0"), "{'token_names':['nightly job']}");
     }
 
@@ -78,7 +81,8 @@ class AccessTest extends ApiContract {
         replace("", PRICES).ok();
         JsonNode leaked = admin.post(tenant + "/tokens", "{'access':'write'}").ok();
         Http thief = http.as(leaked.required("token").asString());
-        String upload = table + "/uploads/" + thief.post(table + "/uploads", "").ok().required("upload").asString();
+        String upload = table + "/uploads/"
+                + thief.post(table + "/uploads", "").ok().required("upload").asString();
         thief.put(upload + "/parts/1", PRICES.replace("Apple", "Spam")).ok();
         admin.delete(tenant + "/tokens/" + leaked.required("id").asString()).ok();
 
@@ -89,10 +93,13 @@ class AccessTest extends ApiContract {
     @Test
     void tokenForMetricsReadsNoRows() {
         replace("", PRICES).ok();
-        Http scraper = http.as(admin.post("/v1/tokens", "{'access':'metrics'}").ok().required("token").asString());
+        Http scraper = http.as(admin.post("/v1/tokens", "{'access':'metrics'}")
+                .ok()
+                .required("token")
+                .asString());
         assertThat(scraper.get("/metrics").text()).contains("# TYPE");
         scraper.get(table + "/rows/a").fails(403, "forbidden");
-        assertThat(scraper.get("/v1/placement").text()).doesNotContain(tenantName);
+        scraper.get("/v1/placement").fails(403, "forbidden");
     }
 
     @Test

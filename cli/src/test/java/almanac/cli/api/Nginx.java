@@ -52,7 +52,8 @@ record Nginx(Process process, URI url, SSLContext trust) implements AutoCloseabl
         Files.writeString(folder.resolve("almanac.conf"), change.apply(site));
         Path main = Files.writeString(folder.resolve("nginx.conf"), MAIN);
         Path log = folder.resolve("log");
-        Process process = new ProcessBuilder(PROGRAM.toString(), "-p", folder + "/", "-c", main.toString(), "-e", "stderr")
+        Process process = new ProcessBuilder(
+                        PROGRAM.toString(), "-p", folder + "/", "-c", main.toString(), "-e", "stderr")
                 .redirectError(log.toFile())
                 .start();
         while (true) {

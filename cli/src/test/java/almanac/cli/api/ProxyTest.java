@@ -28,31 +28,44 @@ class ProxyTest extends ApiContract {
     @Test
     void shippedConfigurationPassesAnyKeyAndLargeFiles(@TempDir Path folder) throws Exception {
         try (Nginx nginx = Nginx.before(http.node(), folder, shipped -> shipped);
-                HttpClient client = HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
+                HttpClient client =
+                        HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
             Http proxied = new Http(nginx.url(), http.token(), Map.of());
             for (String row : List.of(CLIMBING, "/rows/%2E%2E", "/rows/x%2F..%2Fa", "/rows/" + "%C3%A9".repeat(1024))) {
-                proxied.send(client, "PUT", table + row, ofString("{\"name\":\"odd\"}")).ok();
-                assertHas(http.get(table + row + "?min_version=" + http.get(table).version()).ok().get("row"), "{'name':'odd'}");
+                proxied.send(client, "PUT", table + row, ofString("{\"name\":\"odd\"}"))
+                        .ok();
+                assertHas(
+                        http.get(table + row + "?min_version=" + http.get(table).version())
+                                .ok()
+                                .get("row"),
+                        "{'name':'odd'}");
                 proxied.send(client, "DELETE", table + row, noBody()).ok();
             }
             assertNothingElseChanged();
 
             String large = manyRows(20_000);
-            proxied.send(client, "POST", tenant + "/tables/large/replace", ofString(large)).ok();
-            assertThat(proxied.send(client, "GET", tenant + "/tables/large/export", noBody()).text()).hasSameSizeAs(large);
+            proxied.send(client, "POST", tenant + "/tables/large/replace", ofString(large))
+                    .ok();
+            assertThat(proxied.send(client, "GET", tenant + "/tables/large/export", noBody())
+                            .text())
+                    .hasSameSizeAs(large);
         }
     }
 
     @Test
     void clientsKeysStayKeysBehindAProxyThatNormalisesPaths(@TempDir Path folder) throws Exception {
         try (Nginx nginx = Nginx.before(http.node(), folder, site -> site.replace("//almanac;", "//almanac/;"));
-                HttpClient client = HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
+                HttpClient client =
+                        HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
             Http proxied = new Http(nginx.url(), http.token(), Map.of());
-            assertThat(proxied.send(client, "GET", table + CLIMBING, noBody()).ok().has("columns"))
+            assertThat(proxied.send(client, "GET", table + CLIMBING, noBody())
+                            .ok()
+                            .has("columns"))
                     .as("this proxy does make a table of a row's path")
                     .isTrue();
 
-            Table prices = Almanac.connect(List.of(nginx.url()), http.token(), ClientOptions.DEFAULT.withTls(nginx.trust()))
+            Table prices = Almanac.connect(
+                            List.of(nginx.url()), http.token(), ClientOptions.DEFAULT.withTls(nginx.trust()))
                     .table(tenantName, "prices");
             for (String key : List.of("../../js", "..", ".", "x/../a", "/a", "a/", "%61", "a?b#c", "a;b", "a+ \\")) {
                 prices.put(key, Map.of("name", "odd"));

@@ -1,6 +1,7 @@
 package almanac.server.http;
 
 import static almanac.server.http.Reply.fields;
+import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
@@ -45,9 +46,7 @@ final class PlacementRoutes {
         Grant grant = exchange.grant();
         String named = exchange.options().text("table");
         TableName table = named == null ? null : TableName.parse(named);
-        if (table != null) {
-            grant.require(table.tenant(), Access.READ);
-        }
+        grant.require(table != null ? table.tenant() : requireNonNullElse(grant.tenant(), ""), Access.READ);
         Long since = exchange.options().number("since");
         if (since != null && table != null) {
             throw ErrorCode.INVALID_REQUEST.because("Give 'table' or 'since', not both.");
