@@ -35,7 +35,7 @@ public final class Adoption {
                 .limit(TABLES_TRIED)
                 .toList();
         // A claim is named by the revision that opened it, so a map has been through all of its own.
-        Optional<String> stray = map.revision() == 0
+        Optional<String> stray = snapshots.isEmpty()
                 ? anyObject(store)
                 : CLAIMED.stream()
                         .flatMap(kind -> firstObject(store, kind, kind + Ids.text(map.revision()) + "z").stream())

@@ -136,7 +136,8 @@ final class VettedMap implements PointerStore {
             throw new IllegalStateException("a running map has no identity");
         }
         Point seen = witness.point();
-        if (seen != null && (wentBack ? point.judge(seen) : point.judgeRunning(seen)) != Point.Verdict.LEADS_ON) {
+        if (seen != null
+                && (point.judgeRunning(seen) != Point.Verdict.LEADS_ON || (wentBack && point.sharesEra(seen)))) {
             throw Refusal.of(point, "this node's folder", seen);
         }
         Point before = followed;

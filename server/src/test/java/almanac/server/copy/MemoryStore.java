@@ -11,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-final class MemoryStore implements ClosableObjectStore {
+public final class MemoryStore implements ClosableObjectStore {
     private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
     @Override

@@ -1,9 +1,13 @@
 package almanac.server.s3;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import almanac.engine.port.ObjectStore;
 import almanac.engine.task.Troubles;
+import almanac.server.identity.History;
+import almanac.server.identity.Point;
 import almanac.server.store.ObjectStoreContract;
 import almanac.server.store.StoreCluster;
 import java.io.File;
@@ -13,10 +17,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -29,6 +35,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
     private Process weed;
     private S3ObjectStore store;
+    private Map<String, String> bucket;
 
     @BeforeAll
     void start(@TempDir Path folder) throws IOException {
@@ -54,9 +61,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         builder.environment().putAll(KEYS);
         weed = builder.start();
 
-        S3Settings settings = S3Settings.of(
-                Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac"),
-                KEYS);
+        bucket = Map.of("s3_endpoint", "http://127.0.0.1:" + port, "s3_region", "us-east-1", "s3_bucket", "almanac");
+        S3Settings settings = S3Settings.of(bucket, KEYS);
         try (S3Client client = settings.client(1, Duration.ofSeconds(30))) {
             StoreCluster.await(
                     "the bucket exists", () -> succeeds(() -> client.createBucket(b -> b.bucket("almanac"))));
@@ -88,6 +94,46 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     @Override
     protected int pagedObjects() {
         return 1100;
+    }
+
+    @Test
+    void clustersUnderPrefixesSeeAndDeleteOnlyTheirOwnObjects() {
+        try (S3ObjectStore one = under("shared/one");
+                S3ObjectStore two = under("shared/one2/")) {
+            one.put("pack/a", new byte[] {1}, ObjectStore.Lane.BULK).join();
+            two.put("pack/a", new byte[] {2, 2}, ObjectStore.Lane.BULK).join();
+            two.put("pack/b", new byte[] {3}, ObjectStore.Lane.BULK).join();
+
+            assertThat(one.list("", "", 9).join()).containsExactly(new ObjectStore.Listed("pack/a", 1));
+            assertThat(two.list("pack/", "pack/a", 9).join()).containsExactly(new ObjectStore.Listed("pack/b", 1));
+            one.delete(List.of("pack/a", "pack/b")).join();
+            assertThat(two.get("pack/a", 0, 2, ObjectStore.Lane.BULK).join()).containsExactly(2, 2);
+            assertThat(two.get("pack/b", 1, 0, ObjectStore.Lane.BULK).join()).isEmpty();
+        }
+    }
+
+    @Test
+    void prefixGoesToOneClusterAndItsMarkOnlyMovesOn() {
+        History history = new History();
+        Point first = history.begin(100);
+        try (S3ObjectStore one = under("marked");
+                S3ObjectStore beside = under("marked/beside")) {
+            one.mark().advance(first).join();
+            one.mark().advance(first.at(120)).join();
+            one.mark().advance(first.at(110)).join();
+
+            assertThatThrownBy(one.mark().advance(history.begin(500))::join).hasMessageContaining("s3_prefix");
+            assertThatThrownBy(one.mark().advance(history.restart(first, 500))::join)
+                    .hasMessageContaining("older");
+            assertThat(one.mark().read().join().getFirst().seen()).isEqualTo(first.at(120));
+            assertThat(beside.mark().read().join().getFirst().seen()).isNull();
+        }
+    }
+
+    private S3ObjectStore under(String prefix) {
+        Map<String, String> settings = new HashMap<>(bucket);
+        settings.put("s3_prefix", prefix);
+        return new S3ObjectStore(S3Settings.of(settings, KEYS), new Troubles(() -> 0));
     }
 
     private static boolean succeeds(Runnable call) {

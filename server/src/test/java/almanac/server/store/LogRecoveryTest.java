@@ -80,7 +80,7 @@ class LogRecoveryTest {
     @Test
     void aFolderFromANewerReleaseIsLeftAlone() throws IOException {
         Path log = write("a");
-        Files.createFile(folder.resolve("format-2"));
+        Files.createFile(folder.resolve("format-99"));
         assertThatThrownBy(this::open).hasMessageContaining("newer release");
         assertThat(log).exists();
     }

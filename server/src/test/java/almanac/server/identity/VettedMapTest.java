@@ -1,0 +1,129 @@
+package almanac.server.identity;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.PointerStore;
+import almanac.server.copy.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VettedMapTest {
+    private final History history = new History();
+    private final Point first = history.begin(100);
+    private final MemoryStore objects = new MemoryStore();
+    private Point running = first;
+    private Witness ofNode;
+    private Witness ofStore;
+    private VettedMap map;
+    private ObjectStore store;
+
+    private final class Pointers implements PointerStore {
+        @Override
+        public CompletableFuture<List<SwapResult>> swap(List<Swap> swaps) {
+            return completedFuture(List.of(new SwapResult.Applied(running.revision())));
+        }
+
+        @Override
+        public CompletableFuture<Long> barrier() {
+            return completedFuture(running.revision());
+        }
+
+        @Override
+        public CompletableFuture<Changes> changesAfter(long revision) {
+            return completedFuture(History.mapAt(running));
+        }
+    }
+
+    private final class Marks implements StoreMarks {
+        @Override
+        public CompletableFuture<List<Testimony>> read() {
+            return completedFuture(List.of(new Testimony("the store", ofStore.point(), false, null)));
+        }
+
+        @Override
+        public CompletableFuture<?> advance(Point point) {
+            Point held = ofStore.see(point);
+            return held.sharesEra(point)
+                    ? completedFuture(true)
+                    : CompletableFuture.failedFuture(Refusal.of(point, "the store", held));
+        }
+    }
+
+    @BeforeEach
+    void wire(@TempDir Path folder) throws IOException {
+        ofNode = new Witness(folder.resolve("node"));
+        ofStore = new Witness(folder.resolve("store"));
+        map = new VettedMap(new Pointers(), ofNode, new Marks(), objects);
+        store = new GuardedStore(objects, map);
+    }
+
+    @Test
+    void mapThatTheStoreRefusesIsNeitherMirroredNorWrittenTo() {
+        ofStore.see(history.begin(7));
+
+        assertThatThrownBy(map.changesAfter(0)::join).hasMessageContaining("the store belongs to");
+        assertIdle();
+        assertThat(ofNode.point()).isNull();
+    }
+
+    @Test
+    void nodeThatSawMoreKeepsOutAndLeavesNoMark() {
+        ofNode.see(first);
+        running = history.restart(first.at(90), 500);
+
+        assertThatThrownBy(map.changesAfter(0)::join).hasMessageContaining("older than what this node");
+        assertIdle();
+        assertThat(ofStore.point()).isNull();
+    }
+
+    @Test
+    void groupThatAnotherHasOvertakenDeletesNothing() {
+        map.changesAfter(0).join();
+        store.put("kept", new byte[1], Lane.BULK).join();
+        ofStore.see(history.restart(first, 101));
+
+        assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("older than what the store");
+        assertThat(objects.list("", "", 9).join()).hasSize(1);
+        assertIdle();
+    }
+
+    @Test
+    void deletionLeavesItsRevisionInTheMark() {
+        map.changesAfter(0).join();
+        running = first.at(150);
+        map.changesAfter(100).join();
+
+        store.delete(List.of("garbage")).join();
+
+        assertThat(ofStore.point()).isEqualTo(running);
+    }
+
+    @Test
+    void groupThatGoesBackWithoutAColdStartStaysRefusedOnceItHasCaughtUp() {
+        map.changesAfter(0).join();
+        running = first.at(90);
+
+        assertThatThrownBy(map.barrier()::join).hasMessageContaining("older");
+        running = first.at(200);
+        assertThatThrownBy(map.changesAfter(100)::join).hasMessageContaining("older");
+        assertIdle();
+    }
+
+    private void assertIdle() {
+        assertThat(map.barrier()).isCompletedExceptionally();
+        assertThat(map.swap(List.of(new PointerStore.Swap(List.of(), List.of())))
+                        .join())
+                .singleElement()
+                .isInstanceOf(PointerStore.SwapResult.Unknown.class);
+        assertThat(store.put("new", new byte[1], Lane.BULK)).isCompletedExceptionally();
+    }
+}

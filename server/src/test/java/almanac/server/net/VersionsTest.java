@@ -1,0 +1,49 @@
+package almanac.server.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
+import org.junit.jupiter.api.Test;
+
+class VersionsTest {
+    private static final String FIRST_RELEASES_HEADER = "almanac-node-secret";
+
+    @Test
+    void nodesOfDifferentReleasesTakeNoCallFromEachOther() {
+        PeerNetwork network = new PeerNetwork("secret");
+        Vertx loop = PeerNetwork.eventLoops(1);
+        try {
+            int port = loop.createHttpServer(network.serverOptions("127.0.0.1", 0))
+                    .requestHandler(request -> request.response()
+                            .setStatusCode(network.isFromNode(request) ? 200 : 401)
+                            .end())
+                    .listen()
+                    .await()
+                    .actualPort();
+            HttpClient client = loop.createHttpClient();
+            RequestOptions own = network.request(HttpMethod.GET, "127.0.0.1", port, "/");
+            RequestOptions first =
+                    new RequestOptions().setHost("127.0.0.1").setPort(port).putHeader(FIRST_RELEASES_HEADER, "secret");
+
+            assertThat(own.getHeaders().contains(FIRST_RELEASES_HEADER)).isFalse();
+            assertThat(status(client, own)).isEqualTo(200);
+            assertThat(network.otherReleases()).isEmpty();
+            assertThat(status(client, first)).isEqualTo(401);
+            assertThat(status(client, own.putHeader(Versions.HEADER, "protocol 99, format 2")))
+                    .isEqualTo(401);
+            assertThat(network.otherReleases()).containsExactly("127.0.0.1");
+        } finally {
+            loop.close().await();
+        }
+    }
+
+    private static int status(HttpClient client, RequestOptions options) {
+        return client.request(options)
+                .compose(request -> request.send().map(HttpClientResponse::statusCode))
+                .await();
+    }
+}

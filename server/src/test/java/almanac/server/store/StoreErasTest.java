@@ -1,0 +1,40 @@
+package almanac.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.task.Troubles;
+import almanac.server.net.PeerNetwork;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StoreErasTest {
+    private static final byte[] KEPT = {1};
+
+    @Test
+    void markedStoreIsChangedOnlyByItsOwnEraAndReadAlsoByAnOperator(@TempDir Path folder) {
+        PeerNetwork own = new PeerNetwork("secret");
+        own.speakFor(() -> 1L);
+        PeerNetwork callers = new PeerNetwork("secret");
+        try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of());
+                StoreService node = StoreService.start(
+                        cluster.config(), cluster.config().nodes().getFirst(), own, new Troubles(() -> 0));
+                ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
+            StoreCluster.await("the node is ready", node::isReady);
+            callers.speakFor(() -> 1L);
+            store.put("kept", KEPT, Lane.BULK).join();
+
+            for (Long era : new Long[] {2L, null}) {
+                callers.speakFor(() -> era);
+                assertThatThrownBy(store.put("new", KEPT, Lane.BULK)::join).hasMessageContaining("unavailable");
+                assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("unavailable");
+            }
+            assertThat(store.get("kept", 0, 1, Lane.BULK).join()).isEqualTo(KEPT);
+            assertThat(node.catalog().objects()).isEqualTo(1);
+        }
+    }
+}
