@@ -32,6 +32,8 @@ public enum Kind {
     REPLACE_SERVE,
     REPLACE_WORKER,
     REPLACE_STORE,
+    GROW_STORES,
+    SHRINK_STORES,
     REPLACE_POINTER,
     REPLACE_POINTER_UNDER_FAULTS,
     STOP,
@@ -76,6 +78,8 @@ public enum Kind {
         return switch (this) {
             case DAMAGE_STORE, STORES_DOWN, REPLACE_STORE ->
                 !local.cluster().withRole("store").isEmpty();
+            case GROW_STORES, SHRINK_STORES ->
+                local.cluster().nodes().stream().anyMatch(node -> node.roles().equals(List.of("store")));
             case S3_DOWN, S3_FROZEN, S3_CUTS, S3_THROTTLED -> local.s3().isPresent();
             default -> true;
         };

@@ -27,6 +27,8 @@ final class Operator {
             case REPLACE_SERVE -> replace("serve");
             case REPLACE_WORKER -> replace(worker());
             case REPLACE_STORE -> replace("store");
+            case GROW_STORES -> new StoreChanges(scene).goToAndBack(5);
+            case SHRINK_STORES -> new StoreChanges(scene).goToAndBack(1);
             case REPLACE_POINTER -> replace("pointer");
             case REPLACE_POINTER_UNDER_FAULTS -> new Stops(scene).replacePointerUnderFaults();
             case STOP -> new Stops(scene).stop();

@@ -10,6 +10,7 @@ import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
+import almanac.engine.catalog.StoreLists;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
@@ -62,6 +63,7 @@ public final class Backup {
             Horizon.FAMILY,
             Hold.FAMILY,
             Draining.FAMILY,
+            StoreLists.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,
             Recovered.FAMILY);
