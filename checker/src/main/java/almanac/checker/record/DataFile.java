@@ -12,17 +12,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A file's rows as a function of its seed, so that a record needn't hold them. Any two files share many rows and cells
- * and differ in many, which reaches every branch of the merge rule.
+ * and differ in many, which reaches every branch of the rule for earlier edits.
  *
- * @param wide whether it has the {@link #EXTRA_COLUMN}
+ * @param extra one of the {@link #EXTRA_COLUMNS}, if it has one
+ * @param cut whether its last line lacks the line break
  */
-public record DataFile(long seed, int span, boolean wide) {
-    public static final DataFile NONE = new DataFile(0, 0, false);
+public record DataFile(long seed, int span, @Nullable String extra, boolean cut) {
+    public static final DataFile NONE = new DataFile(0, 0, null, false);
     public static final String KEY_COLUMN = "k";
-    public static final String EXTRA_COLUMN = "d";
+    public static final List<String> EXTRA_COLUMNS = List.of("d", "e");
     public static final List<String> COLUMNS = List.of(KEY_COLUMN, "a", "b", "c");
 
-    private static final List<String> WIDE_COLUMNS = List.of(KEY_COLUMN, "a", "b", "c", EXTRA_COLUMN);
+    /** What most cells of the columns a and b hold. */
+    public static final String USUAL = "007";
+
     private static final String FILLER = "-".repeat(48);
 
     public static String key(int index) {
@@ -30,7 +33,7 @@ public record DataFile(long seed, int span, boolean wide) {
     }
 
     public List<String> columns() {
-        return wide ? WIDE_COLUMNS : COLUMNS;
+        return extra == null ? COLUMNS : List.of(KEY_COLUMN, "a", "b", "c", extra);
     }
 
     public @Nullable Map<String, String> row(String key) {
@@ -39,10 +42,10 @@ public record DataFile(long seed, int span, boolean wide) {
         if (index >= span || random.nextInt(5) == 0) {
             return null;
         }
-        String a = cell(random, "007");
-        String b = cell(random, "007");
-        return wide
-                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER, EXTRA_COLUMN, cell(random, ""))
+        String a = cell(random, USUAL);
+        String b = cell(random, USUAL);
+        return extra != null
+                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER, extra, cell(random, ""))
                 : Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER);
     }
 
@@ -62,7 +65,7 @@ public record DataFile(long seed, int span, boolean wide) {
                 text.setCharAt(text.length() - 1, '\n');
             }
         }
-        return text.toString().getBytes(UTF_8);
+        return text.substring(0, text.length() - (cut && part == parts ? 1 : 0)).getBytes(UTF_8);
     }
 
     public Digest digest() {

@@ -19,8 +19,18 @@ public sealed interface Request {
         }
     }
 
-    record Upload(DataFile file, Options options, boolean overwriteEdits, boolean allowSchemaChange, Intent intent)
-            implements Request {}
+    /** @param more its other options, as in a query */
+    record Upload(DataFile file, Options options, boolean overwriteEdits, boolean allowSchemaChange, Intent intent, Map<String, String> more)
+            implements Request {
+        public String onClash() {
+            return more.getOrDefault("on_clash", "edit");
+        }
+
+        public Map<String, String> renames() {
+            String rename = more.get("rename");
+            return rename == null ? Map.of() : Map.of(rename.split(":")[0], rename.split(":")[1]);
+        }
+    }
 
     record Restore(long version, Options options) implements Request {}
 
@@ -29,7 +39,9 @@ public sealed interface Request {
 
     record Copies(int copies) implements Request {}
 
-    record Lookup(List<String> keys, long minVersion, Route route) implements Request {}
+    record Settle(int hours) implements Request {}
+
+ record Lookup(List<String> keys, long minVersion, Route route) implements Request {}
 
     /** An export, or all pages of rows. The reply holds only the version, a count and a digest. */
     record Scan(@Nullable Long version, boolean paged) implements Request {}
@@ -42,7 +54,10 @@ public sealed interface Request {
     /** All pages of the edits that an upload met. The reply holds hashes in place of rows. */
     record UploadEdits(String upload, long version) implements Request {}
 
-    record Info() implements Request {}
+    /** All pages of the held edits. The reply holds hashes in place of rows. */
+ record HeldEdits(boolean onlyClashes) implements Request {}
+
+ record Info() implements Request {}
 
     /** A lookup with a token that has just been made. */
     record Granted() implements Request {}

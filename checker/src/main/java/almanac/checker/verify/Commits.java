@@ -1,8 +1,8 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.Entry.Call;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
+import almanac.checker.record.Request;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,11 +11,11 @@ import tools.jackson.databind.JsonNode;
 /** Checks the replies of {@code GET T/history}. */
 final class Commits {
     private final History history;
-    private final Refusals refusals;
+    
 
-    Commits(History history, Refusals refusals) {
+    Commits(History history) {
         this.history = history;
-        this.refusals = refusals;
+        
     }
 
     void check(Call read, boolean all, Report report) {
@@ -38,7 +38,7 @@ final class Commits {
         if ((all || read.reply().path("commits").isEmpty()) && history.reaches(unlisted)) {
             report.check(
                     Promise.EXACT_HISTORY,
-                    refusals.commitExpired(unlisted, read.endMicros()),
+                    history.commitExpired(unlisted, read.endMicros()),
                     () -> "It stops short of version " + unlisted + ": " + read);
         }
     }

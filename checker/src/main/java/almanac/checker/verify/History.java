@@ -3,13 +3,12 @@ package almanac.checker.verify;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Json;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
-import almanac.checker.verify.Model.Written;
+import almanac.checker.record.Request;
+import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Replays one table's acknowledged writes, version by version, into a model, and says when each version can have been current. */
@@ -37,10 +36,13 @@ final class History {
     private final Report report;
     private final Map<Long, List<Write>> commits;
     private final Map<Long, List<JsonNode>> changes = new HashMap<>();
+    private final Map<Long, Set<String>> keptByUpload = new HashMap<>();
+    private final long historyMicros;
     private long lastVersion;
     private long lastSentMicros = Long.MIN_VALUE + 1;
 
-    History(String table, Backup.Start start, List<Call> reads, Report report) {
+    History(String table, Backup.Start start, List<Call> reads, long historySeconds, Report report) {
+ historyMicros = historySeconds * 1_000_000;
         model = start.model();
         firstVersion = start.version();
         lastVersion = firstVersion;
@@ -56,6 +58,10 @@ final class History {
             known.add(read.endMicros(), read.version());
             if (read.request() instanceof Request.Changes page && read.status() == 200) {
                 addChanges(page.after(), read);
+            } else if (read.request() instanceof Request.UploadEdits edits && read.status() == 200) {
+                keptByUpload.put(edits.version(), UploadReport.keptKeys(read));
+            } else if (read.request() instanceof Request.Settle(int hours) && read.status() == 200) {
+                model.setSettleHours(hours);
             }
         }
         commits.keySet().stream()
@@ -81,6 +87,16 @@ final class History {
 
     List<Write> writes(long version) {
         return commits.getOrDefault(version, List.of());
+    }
+
+    /** Whether a commit may have left the history. It stays for the whole time, however many uploads follow it. */
+    boolean commitExpired(long version, long micros) {
+        return possible.at(micros - historyMicros) >= version;
+    }
+
+    /** Of an upload, a restore, an undo or a dry run. */
+    Replacement replacement(Write write) {
+        return new Replacement(model, write, version -> commitExpired(version, write.endMicros()), write.dryRun() ? null : keptByUpload.get(write.version()));
     }
 
     /** What the history calls a version's commit. */
@@ -121,8 +137,8 @@ final class History {
                 page::toString);
         for (long version = Math.max(after, firstVersion) + 1; version <= page.version(); version++) {
             List<JsonNode> now = listed.getOrDefault(version, List.of());
-            List<JsonNode> earlier = changes.put(version, now);
-            if (earlier != null) {
+            List<JsonNode> earlier = changes.putIfAbsent(version, now);
+            if (earlier != null && Stream.concat(earlier.stream(), now.stream()).noneMatch(History::isPartial)) {
                 report.check(Promise.EXACT_CHANGES, earlier.equals(now), () -> earlier + " then " + now);
             }
         }
@@ -181,7 +197,7 @@ final class History {
                     && write.base() <= possible.at(write.openedMicros());
             report.check(Promise.REAL_TIME, current, () -> "The base was not current at the opening of " + write);
         }
-        return new Replacement(model, write).apply(report);
+        return replacement(write).apply(report);
     }
 
     private boolean replayEdits(long version, List<Write> writes) {
@@ -194,17 +210,17 @@ final class History {
                     .forEach(key ->
                             byKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(edits));
         }
-        if (writes.stream().anyMatch(Write::editsExtraColumn)
+        if (writes.stream().anyMatch(write -> write.editsBeyond(DataFile.COLUMNS))
                 && !report.check(
-                        Promise.COLUMNS, model.file(version).wide(), () -> "There was no such column: " + writes)) {
+                        Promise.COLUMNS, writes.stream().noneMatch(write -> write.editsBeyond(model.file(version).columns())), () -> "There was no such column: " + writes)) {
             return false;
         }
         List<JsonNode> listed = changes.get(version);
-        Map<String, @Nullable Map<String, String>> shown = new HashMap<>();
+        Map<String, JsonNode> shown = new HashMap<>();
         if (listed != null) {
             listed.stream()
                     .filter(change -> change.hasNonNull("key"))
-                    .forEach(change -> shown.put(change.path("key").asString(), Json.row(change.path("row"))));
+                    .forEach(change -> shown.put(change.path("key").asString(), change));
             report.check(Promise.EXACT_CHANGES, shown.keySet().equals(byKey.keySet()), () -> listed + " for " + writes);
         }
         for (Map.Entry<String, List<Edits>> entry : byKey.entrySet()) {
@@ -217,10 +233,9 @@ final class History {
 
     /** Where several orders are allowed, the changes say which was taken, and every other read must then agree. */
     private boolean replayKey(
-            long version, String key, List<Edits> writes, Map<String, @Nullable Map<String, String>> shown) {
-        Map<String, String> before = model.row(version - 1, key);
-        List<@Nullable Map<String, String>> results =
-                EditOrder.results(key, model.file(version).columns(), before, writes);
+            long version, String key, List<Edits> writes, Map<String, JsonNode> shown) {
+        Edited before = model.edited(version - 1, key);
+        List<Edited> results = EditOrder.results(model, version, key, writes);
         List<Edit> edits = edits(version, key);
         Supplier<String> context =
                 () -> "Key %s of %s at version %d was %s before %s".formatted(key, table, version, before, writes);
@@ -232,19 +247,27 @@ final class History {
         if (writes.size() > 1) {
             report.saw("rows edited by several writes in one version");
         }
-        boolean confirmed = (shown.containsKey(key) || results.size() > 1)
-                && report.check(
-                        Promise.EXACT_CHANGES,
-                        shown.containsKey(key) && results.contains(shown.get(key)),
-                        () -> "The changes show " + shown.get(key) + ". " + context.get());
-        if (!confirmed && results.size() > 1) {
-            return false;
+        JsonNode change = shown.get(key);
+        List<Edited> fitting = results.stream().filter(result -> change == null || shows(change, result)).toList();
+        if (change != null || results.size() > 1) {
+            report.check(Promise.EXACT_CHANGES, fitting.size() == 1, () -> "The changes show " + change + ". " + context.get());
         }
-        Set<String> patched = new HashSet<>();
-        edits.stream().map(Edit::row).filter(Objects::nonNull).forEach(row -> patched.addAll(row.keySet()));
-        boolean whole = edits.stream().anyMatch(edit -> !edit.op().equals("patch"));
-        model.write(
-                version, key, new Written(confirmed ? shown.get(key) : results.getFirst(), whole, Set.copyOf(patched)));
-        return true;
+        List<Edited> chosen = fitting.isEmpty() ? results : fitting;
+        model.write(version, key, chosen.getFirst());
+        return chosen.size() == 1;
+    }
+
+    /** Once a version's rows have expired, a patch may show only its cells, and a clear no row. */
+    private static boolean shows(JsonNode change, Edited result) {
+        Map<String, String> cells = Json.row(change.path("row"));
+        Map<String, String> row = result.row();
+        if (change.path("op").asString().equals("clear")) {
+ return !result.isHeld();
+ }
+ return isPartial(change) && row != null && cells != null ? row.entrySet().containsAll(cells.entrySet()) : Objects.equals(cells, row);
+    }
+
+    private static boolean isPartial(JsonNode change) {
+        return Set.of("patch", "clear").contains(change.path("op").asString());
     }
 }

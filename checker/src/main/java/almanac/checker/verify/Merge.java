@@ -2,16 +2,18 @@ package almanac.checker.verify;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Request;
-import almanac.checker.verify.Model.Written;
+import almanac.reference.Edited;
+import almanac.reference.Incoming;
+import almanac.reference.Meeting;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The rules by which an upload, a restore or an undo with some base meets the edits up to some version. */
+/** An upload, a restore or an undo with some base, on top of some version, as the reference model needs it. */
 record Merge(Model model, Request request, long base, long before) {
     /** The file under the table afterwards. */
     DataFile file() {
@@ -23,30 +25,48 @@ record Merge(Model model, Request request, long base, long before) {
         return request instanceof Request.Restore restore ? restore.version() : base - 1;
     }
 
-    /** Includes every key that ends unlike the file. */
-    Set<String> keys() {
-        Set<String> keys = new HashSet<>(model.writtenKeys(before));
-        if (!(request instanceof Request.Upload)) {
-            keys.addAll(model.writtenKeys(source()));
+    /** An undo gives columns their old names back. */
+    private Map<String, String> renames() {
+        if (request instanceof Request.Undo) {
+            return model.renames(base).entrySet().stream().collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
         }
-        return keys;
+        return request instanceof Request.Upload upload ? upload.renames() : Map.of();
     }
 
-    Collection<Written> racing(String key) {
-        return model.writes(before, key).subMap(base, false, before, true).values();
+    /** A run is far shorter than any {@code settle_hours} but 0, so all its uploads count as made at one moment. */
+    Meeting meet(Collection<String> forgotten) {
+        Map<String, Edited> edits = model.edits(before);
+        forgotten.forEach(edits::remove);
+        edits.replaceAll((_, edited) -> renames().isEmpty() ? edited : edited.renamed(renames()));
+        Incoming.Way way = request instanceof Request.Upload upload
+                ? new Incoming.Upload(
+                        Incoming.Earlier.of(upload.overwriteEdits(), upload.options().base() != null, upload.onClash()),
+                        0,
+                        model.settleMillis)
+                : new Incoming.Restore(model.edits(source()));
+        return new Meeting(edits, new Incoming(file().columns(), file()::row, base, way));
     }
 
-    /** Whether the row counts as edited afterwards, as a deletion may although the file lacks it too. */
-    boolean staysEdited(String key) {
-        return !racing(key).isEmpty()
-                || !(request instanceof Request.Upload)
-                        && !model.writes(source(), key).isEmpty()
-                || !Objects.equals(result(key), file().row(key));
+    /** The keys of this upload whose deletions the table was free to forget, given which versions have expired. */
+    List<String> forgettable(LongPredicate expired) {
+        return model.edits(before).entrySet().stream()
+                .filter(edit -> edit.getValue().isForgettable() && request instanceof Request.Upload)
+                .filter(edit -> edit.getValue().editedAt() <= base && expired.test(edit.getValue().editedAt()))
+                .map(Map.Entry::getKey)
+                .filter(key -> file().row(key) != null)
+                .toList();
     }
 
-    /** A row in the new columns. One that is added is empty. */
     @Nullable
-    Map<String, String> reshaped(@Nullable Map<String, String> row) {
+    Map<String, String> result(Meeting meeting, String key) {
+        Edited edited = meeting.edits().get(key);
+        return edited == null ? file().row(key) : edited.row();
+    }
+
+    /** A key's row before the commit, in the new columns. One that is added is empty. */
+    @Nullable
+    Map<String, String> reshaped(String key) {
+        Map<String, String> row = Edited.not(model.row(before, key)).renamed(renames()).row();
         if (row == null) {
             return null;
         }
@@ -55,76 +75,28 @@ record Merge(Model model, Request request, long base, long before) {
         return reshaped;
     }
 
-    /** What is left of a key, before the edits that raced. */
-    @Nullable
-    Map<String, String> left(String key) {
-        if (!(request instanceof Request.Upload upload)) {
-            return model.row(source(), key);
-        }
-        Map<String, String> fresh = upload.file().row(key);
-        if (!keepsEarlierEdit(key)) {
-            return fresh;
-        }
-        Map<String, String> old = reshaped(model.file(base).row(key));
-        Map<String, String> row = reshaped(model.row(base, key));
-        if (old != null && fresh != null && row != null) {
-            fresh.forEach((column, value) -> {
-                if (!value.equals(old.get(column))) {
-                    row.put(column, value);
-                }
-            });
-        }
-        return row;
+    /** Renaming one is no change. */
+    boolean changesColumns() {
+        return model.exists(before)
+                && !model.file(before).columns().stream()
+                        .map(column -> renames().getOrDefault(column, column))
+                        .toList()
+                        .equals(file().columns());
     }
 
-    /** False if the file stands for the whole row. */
-    private boolean keepsEarlierEdit(String key) {
-        if (!(request instanceof Request.Upload upload)
-                || upload.overwriteEdits()
-                || upload.options().base() != null) {
-            return false;
-        }
-        Map<String, String> old = reshaped(model.file(base).row(key));
-        Map<String, String> fresh = upload.file().row(key);
-        return Objects.equals(old, fresh) || old != null && fresh != null && model.row(base, key) != null;
+    boolean renamesNoColumn() {
+        return request instanceof Request.Upload && !model.file(before).columns().containsAll(renames().keySet());
     }
 
-    @Nullable
-    Map<String, String> result(String key) {
-        Map<String, String> left = left(key);
-        if (racing(key).isEmpty()) {
-            return left;
-        }
-        Map<String, String> current = reshaped(model.row(before, key));
-        if (left == null || current == null || staysWhole(key)) {
-            return current;
-        }
-        Map<String, String> row = new HashMap<>(left);
-        racing(key).forEach(patch -> patch.patched().forEach(column -> row.replace(column, current.get(column))));
-        return row;
+    /** Whether the guard against shrunk and cut files stops it. */
+    boolean shrinks() {
+        return request instanceof Request.Upload upload
+                && !upload.more().containsKey("allow_shrink")
+                && model.size(file()).isTooSmallAfter(model.size(model.file(before)));
     }
 
-    private boolean staysWhole(String key) {
-        return racing(key).stream().anyMatch(Written::whole) || !racing(key).isEmpty() && left(key) == null;
-    }
-
-    /** Whether an edit that would stay wrote a column that goes. */
-    boolean dropsEditedColumn() {
-        return model.file(before).wide()
-                && !file().wide()
-                && model.writtenKeys(before).stream().anyMatch(this::keepsEditOfExtraColumn);
-    }
-
-    private boolean keepsEditOfExtraColumn(String key) {
-        return hasEditedExtraCell(model.row(before, key))
-                && (staysWhole(key)
-                        || keepsEarlierEdit(key)
-                        || racing(key).stream()
-                                .anyMatch(patch -> patch.patched().contains(DataFile.EXTRA_COLUMN)));
-    }
-
-    /** Edits' values start with "e", and no file's do. */
-    static boolean hasEditedExtraCell(@Nullable Map<String, String> row) {
-        return row != null && row.getOrDefault(DataFile.EXTRA_COLUMN, "").startsWith("e");
+    boolean missesExpectedRows() {
+        String expected = request instanceof Request.Upload upload ? upload.more().get("expect_rows") : null;
+        return expected != null && Long.parseLong(expected) != model.size(file()).rows();
     }
 }

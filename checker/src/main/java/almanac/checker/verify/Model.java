@@ -2,41 +2,42 @@ package almanac.checker.verify;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
+import almanac.reference.Edited;
+import almanac.reference.FileSize;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A table at every version: the file of its last upload, and the rows that were written on top. */
+/** A table at every version: the file of its last upload, and the edits on top. */
 final class Model {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    /** The table's {@code settle_hours}, which is set before its first file or never. */
+    long settleMillis = 12 * HOUR_MILLIS;
+
     private final NavigableMap<Long, Era> eras = new TreeMap<>(Map.of(0L, new Era(DataFile.NONE, new HashMap<>())));
     private final NavigableMap<Long, Boolean> existence = new TreeMap<>(Map.of(0L, false));
     private final Map<DataFile, Digest> digests = new HashMap<>();
 
-    /** The versions from one upload, restore or drop to the next. */
-    private record Era(DataFile file, Map<String, NavigableMap<Long, Written>> keys) {}
+    private final Map<Long, Map<String, String>> renames = new HashMap<>();
 
-    /**
-     * A row as it was left by a write, or null if deleted.
-     *
-     * @param whole whether it was put or deleted
-     * @param patched the columns that were patched
-     */
-    record Written(@Nullable Map<String, String> row, boolean whole, Set<String> patched) {}
+ /** The versions from one upload, restore or drop to the next. */
+    private record Era(DataFile file, Map<String, NavigableMap<Long, Edited>> keys) {}
+
+    void setSettleHours(long hours) {
+        settleMillis = hours * HOUR_MILLIS;
+    }
 
     /** A table that starts at {@code jump} with the file and the edits that this one has at {@code version}. */
     Model recovered(long version, long jump) {
         Model model = new Model();
+        model.settleMillis = settleMillis;
         model.beginEra(jump, file(version));
         model.setExists(jump, exists(version));
-        for (String key : writtenKeys(version)) {
-            if (!writes(version, key).isEmpty()) {
-                model.write(jump, key, new Written(row(version, key), true, Set.of()));
-            }
-        }
+        edits(version).forEach((key, edited) -> model.write(jump, key, edited));
         return model;
     }
 
@@ -50,6 +51,15 @@ final class Model {
 
     void beginEra(long version, DataFile file) {
         eras.put(version, new Era(file, new HashMap<>()));
+    }
+
+    /** The new name of each column that a version renamed. */
+    Map<String, String> renames(long version) {
+        return renames.getOrDefault(version, Map.of());
+    }
+
+    void setRenames(long version, Map<String, String> names) {
+        renames.put(version, names);
     }
 
     /** How many uploads, restores and drops came after one version, up to another. */
@@ -73,25 +83,34 @@ final class Model {
         return era(version).file();
     }
 
-    /** Includes at least every key whose row differs from the file's. */
-    Set<String> writtenKeys(long version) {
-        return era(version).keys().keySet();
+    /** A copy of the keys that have been edited, or held over the last upload. */
+    Map<String, Edited> edits(long version) {
+        Map<String, Edited> edits = new HashMap<>();
+        era(version).keys().forEach((key, states) -> {
+            if (states.firstKey() <= version) {
+                edits.put(key, edited(version, key));
+            }
+        });
+        return edits;
     }
 
-    void write(long version, String key, Written written) {
-        era(version).keys().computeIfAbsent(key, _ -> new TreeMap<>()).put(version, written);
+    void write(long version, String key, Edited edited) {
+        era(version).keys().computeIfAbsent(key, _ -> new TreeMap<>()).put(version, edited);
     }
 
-    /** The writes of a key in the era of a version, up to that version. */
-    NavigableMap<Long, Written> writes(long version, String key) {
-        NavigableMap<Long, Written> writes = era(version).keys().get(key);
-        return writes == null ? new TreeMap<>() : writes.headMap(version, true);
+    Edited edited(long version, String key) {
+        NavigableMap<Long, Edited> states = era(version).keys().get(key);
+        Map.Entry<Long, Edited> last = states == null ? null : states.floorEntry(version);
+        return last == null ? Edited.not(file(version).row(key)) : last.getValue();
     }
 
     @Nullable
     Map<String, String> row(long version, String key) {
-        Map.Entry<Long, Written> last = writes(version, key).lastEntry();
-        return last == null ? file(version).row(key) : last.getValue().row();
+        return edited(version, key).row();
+    }
+
+    FileSize size(DataFile file) {
+        return new FileSize(digest(file).rows(), !file.cut());
     }
 
     Digest digest(DataFile file) {
@@ -101,7 +120,7 @@ final class Model {
     Digest digest(long version) {
         DataFile file = file(version);
         Digest digest = digest(file);
-        for (String key : writtenKeys(version)) {
+        for (String key : era(version).keys().keySet()) {
             digest = digest.minus(file.row(key)).plus(row(version, key));
         }
         return digest;

@@ -1,15 +1,16 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.Entry.Fault;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Seen;
+import almanac.checker.record.Request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Decides whether the table ever gave cause for a refusal while its request was under way. */
@@ -21,15 +22,15 @@ final class Refusals {
 
     private final History history;
     private final Model model;
-    private final long historyMicros;
+    
     private final List<Fault> fullDisks;
 
     /** @param fullDisks the faults that left a disk short of room */
-    Refusals(History history, long historySeconds, List<Fault> fullDisks) {
+    Refusals(History history,  List<Fault> fullDisks) {
         this.fullDisks = fullDisks;
         this.history = history;
         model = history.model;
-        historyMicros = historySeconds * 1_000_000;
+        
     }
 
     void check(Write write, Report report) {
@@ -57,22 +58,19 @@ final class Refusals {
                 !(request instanceof Edits)
                         && (model.erasBetween(base, last) > 0
                                 || last > base && (write.options().refusesEdits() || !model.exists(base))
-                                || dropsEditedColumn(write, base, last));
+                                || editsConflict(write, base, last));
             case "schema_mismatch" ->
                 request instanceof Request.Upload upload
                         && !upload.allowSchemaChange()
-                        && any(
-                                Math.min(base, first),
-                                last,
-                                version -> model.exists(version)
-                                        && model.file(version).wide()
-                                                != upload.file().wide());
+                        && meets(write, Math.min(base, first), last, Merge::changesColumns);
+            case "too_few_rows" -> meets(write, Math.min(base, first), last, Merge::shrinks);
+            case "row_count_mismatch" -> new Merge(model, request, base, last).missesExpectedRows();
             case "unknown_column" ->
-                write.editsExtraColumn()
-                        && any(first, last, version -> !model.file(version).wide());
+                any(first, last, version -> write.editsBeyond(model.file(version).columns()))
+                        || meets(write, Math.min(base, first), last, Merge::renamesNoColumn);
             case "table_exists" ->
                 request instanceof Request.Create
-                        && any(first, last, version -> model.file(version).wide());
+                        && any(first, last, version -> model.file(version).extra() != null);
             case Write.ABORTED ->
                 request instanceof Request.Upload upload && upload.intent() == Intent.ABORT_AFTER_COMMIT;
             case "version_expired" ->
@@ -93,13 +91,20 @@ final class Refusals {
         };
     }
 
-    /** Unless it was declared or told, the base is any version that the opening may have met. */
-    private boolean dropsEditedColumn(Write write, long leastBase, long last) {
+    /**
+     * Unless it was declared or told, the base is any version that the opening may have met. Later edits only end
+     * clashes, so they matter only if a column goes.
+     */
+    private boolean editsConflict(Write write, long leastBase, long last) {
         boolean fixed = write.options().base() != null || write.openedBase() >= 0;
-        return any(
-                leastBase,
-                fixed ? leastBase : last,
-                base -> any(base, last, before -> new Merge(model, write.request(), base, before).dropsEditedColumn()));
+        return any(leastBase, fixed ? leastBase : last, base -> {
+            boolean reshapes = new Merge(model, write.request(), base, last).changesColumns();
+            return any(base, reshapes ? last : base, before -> new Merge(model, write.request(), base, before).meet(List.of()).mayConflict());
+        });
+    }
+
+    private boolean meets(Write write, long first, long last, Predicate<Merge> refused) {
+        return any(first, last, version -> refused.test(new Merge(model, write.request(), version, version)));
     }
 
     boolean missing(long first, long last) {
@@ -108,13 +113,8 @@ final class Refusals {
 
     /** Whether a version's rows may be gone: it was followed long ago, or by too many uploads. */
     boolean expired(long version, long micros) {
-        return commitExpired(version + 1, micros)
+        return history.commitExpired(version + 1, micros)
                 || model.uploadsBetween(version, history.possible.at(micros)) > UPLOADS_KEPT;
-    }
-
-    /** A commit stays for the whole time, however many uploads follow it. */
-    boolean commitExpired(long version, long micros) {
-        return history.possible.at(micros - historyMicros) >= version;
     }
 
     private boolean patchesNothing(Edits batch, long first, long last) {

@@ -2,54 +2,74 @@ package almanac.checker.verify;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Request;
-import almanac.checker.verify.Model.Written;
+import almanac.reference.Count;
+import almanac.reference.Meeting;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that an upload, a restore or an undo was free to commit, and applies it to the model. */
 final class Replacement {
     private final Model model;
     private final Write write;
     private final Merge merge;
+    private final Meeting meeting;
 
-    Replacement(Model model, Write write) {
+    /** False if nothing tells which of several old deletions had been forgotten. */
+    private final boolean certain;
+
+    /**
+     * @param expired whether a version was older than the history by the time of the reply
+     * @param listed the keys that the upload lists as kept, if anyone read that
+     */
+    Replacement(Model model, Write write, LongPredicate expired, @Nullable Set<String> listed) {
         this.model = model;
         this.write = write;
         long base = write.request() instanceof Request.Undo undo ? undo.version() : write.base();
         merge = new Merge(model, write.request(), base, write.dryRun() ? write.version() : write.version() - 1);
+        List<String> doubtful = merge.forgettable(expired).stream()
+                .sorted(Comparator.comparing(key -> listed != null && listed.contains(key)))
+                .toList();
+        int forgotten = IntStream.rangeClosed(0, doubtful.size())
+                .filter(count -> !doubtful.isEmpty() && fits(merge.meet(doubtful.subList(0, count))))
+                .findFirst()
+                .orElse(0);
+        meeting = merge.meet(doubtful.subList(0, forgotten));
+        certain = listed != null || forgotten == 0 || doubtful.stream().noneMatch(meeting.edits()::containsKey);
     }
 
-    Merge merge() {
-        return merge;
+    UploadReport uploadReport() {
+        return new UploadReport(merge, meeting);
     }
 
-    /** Returns false if the commit breaks the rules, so that nothing says what the table now holds. */
+    /** Returns false if nothing says what the table now holds, as when the commit breaks the rules. */
     boolean apply(Report report) {
         if (!checkAllowed(report)) {
             return false;
         }
         String kind = write.request().getClass().getSimpleName();
-        if (hasRacingEdits()) {
-            report.saw("commits that rebased edits: " + kind);
+        Stream.of(Count.values())
+                .filter(count -> !meeting.counted(count).isEmpty())
+                .forEach(count -> report.saw("commits with " + count.field + ": " + kind));
+        if (merge.changesColumns()) {
+            report.saw("commits that changed columns: " + kind);
         }
-        if (changesColumns()) {
-            report.saw("commits that " + (merge.file().wide() ? "added" : "removed") + " a column: " + kind);
+        if (write.request() instanceof Request.Upload upload) {
+            model.setRenames(write.version(), upload.renames());
+ upload.more().keySet().forEach(option -> report.saw("uploads committed with " + option));
+            checkCounts(report);
         }
-        if (write.request() instanceof Request.Upload) {
-            new UploadReport(merge).checkCounts(write, report);
-        }
-        Map<String, Written> rows = new HashMap<>();
-        merge.keys().stream()
-                .filter(merge::staysEdited)
-                .forEach(key -> rows.put(key, new Written(merge.result(key), true, Set.of())));
         model.beginEra(write.version(), merge.file());
         model.setExists(write.version(), true);
-        rows.forEach((key, written) -> model.write(write.version(), key, written));
-        return true;
+        meeting.edits().forEach((key, edited) -> model.write(write.version(), key, edited));
+        return certain;
     }
 
     /** A dry run's reply is what a commit on top of its version would do. */
@@ -57,18 +77,16 @@ final class Replacement {
         if (!checkAllowed(report)) {
             return;
         }
-        new UploadReport(merge).checkCounts(write, report);
+        checkCounts(report);
         Map<String, Long> expected = new HashMap<>(Map.of("added", 0L, "changed", 0L, "removed", 0L));
         int span = Math.max(merge.file().span(), model.file(merge.before()).span());
-        Set<String> edited = merge.keys();
+        Set<String> edited = model.edits(merge.before()).keySet();
         Stream.concat(
                         edited.stream(),
                         IntStream.range(0, span).mapToObj(DataFile::key).filter(key -> !edited.contains(key)))
                 .forEach(key -> {
-                    Map<String, String> now = model.row(merge.before(), key);
-                    Map<String, String> next = edited.contains(key)
-                            ? merge.result(key)
-                            : merge.file().row(key);
+                    Map<String, String> now = merge.changesColumns() ? model.row(merge.before(), key) : merge.reshaped(key);
+                    Map<String, String> next = merge.result(meeting, key);
                     if (!Objects.equals(now, next)) {
                         expected.merge(now == null ? "added" : next == null ? "removed" : "changed", 1L, Long::sum);
                     }
@@ -79,6 +97,19 @@ final class Replacement {
                 () -> "Expected " + expected + ": " + write);
     }
 
+    private boolean fits(Meeting candidate) {
+        return Stream.of(Count.values()).allMatch(count -> candidate.allows(count, write.count(count.field)));
+    }
+
+    private void checkCounts(Report report) {
+        long rows = model.size(merge.file()).rows();
+        long previousRows = model.size(model.file(merge.before())).rows();
+        report.check(
+                Promise.UPLOAD_COUNTS,
+                write.count("rows") == rows && write.count("previous_rows") == previousRows && fits(meeting),
+                () -> "Expected %d rows after %d, and %s: %s".formatted(rows, previousRows, meeting, write));
+    }
+
     private boolean checkAllowed(Report report) {
         Long declared = write.options().base();
         long base = merge.base();
@@ -86,21 +117,15 @@ final class Replacement {
                 && base <= merge.before()
                 && (declared == null || declared == base)
                 && model.erasBetween(base, merge.before()) == 0
-                && !(write.options().refusesEdits() && hasRacingEdits());
+                && !(write.options().refusesEdits() && !meeting.counted(Count.REBASED).isEmpty())
+                && !meeting.refusesClash();
         if (!report.check(Promise.UPLOAD_CONFLICTS, allowed, write::toString)) {
             return false;
         }
+        if (write.request() instanceof Request.Upload) {
+            report.check(Promise.WHOLE_FILES, !merge.shrinks() && !merge.missesExpectedRows(), write::toString);
+        }
         boolean asked = !(write.request() instanceof Request.Upload upload) || upload.allowSchemaChange();
-        return !changesColumns() || report.check(Promise.COLUMNS, asked && !merge.dropsEditedColumn(), write::toString);
-    }
-
-    private boolean hasRacingEdits() {
-        return model.writtenKeys(merge.before()).stream()
-                .anyMatch(key -> !merge.racing(key).isEmpty());
-    }
-
-    private boolean changesColumns() {
-        return model.exists(merge.before())
-                && model.file(merge.before()).wide() != merge.file().wide();
+        return !merge.changesColumns() || report.check(Promise.COLUMNS, asked && !meeting.mustConflict(), write::toString);
     }
 }

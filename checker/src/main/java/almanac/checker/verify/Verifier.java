@@ -1,10 +1,10 @@
 package almanac.checker.verify;
 
-import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Fault;
 import almanac.checker.record.Entry.Recovered;
 import almanac.checker.record.Entry.Recovery;
+import almanac.checker.record.Entry;
 import almanac.checker.verify.Backup.Start;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -109,13 +109,13 @@ public final class Verifier {
 
     private Table verifyTable(String name, List<Call> calls, Start start) {
         List<Call> reads = calls.stream().filter(call -> call.key().isEmpty()).toList();
-        History history = new History(name, start, reads, report);
-        Refusals refusals = new Refusals(history, historySeconds, fullDisks);
+        History history = new History(name, start, reads, historySeconds, report);
+        Refusals refusals = new Refusals(history, fullDisks);
         for (Write write : start.writes()) {
             if (write.refused()) {
                 refusals.check(write, report);
             } else if (write.dryRun() && history.reaches(write.version())) {
-                new Replacement(history.model, write).checkDryRun(report);
+                history.replacement(write).checkDryRun(report);
             }
         }
         new Reads(history, refusals, report).check(name, calls);

@@ -1,13 +1,12 @@
 package almanac.checker.verify;
 
-import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Json;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
+import almanac.checker.record.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +66,8 @@ record Write(
         return request instanceof Request.Edits batch ? batch.edits().stream() : Stream.empty();
     }
 
-    boolean editsExtraColumn() {
-        return edits().anyMatch(edit -> edit.row() != null && edit.row().containsKey(DataFile.EXTRA_COLUMN));
+    boolean editsBeyond(List<String> columns) {
+        return edits().anyMatch(edit -> edit.row() != null && !columns.containsAll(edit.row().keySet()));
     }
 
     Options options() {
@@ -186,7 +185,7 @@ record Write(
                                         "upload",
                                         "rows",
                                         "rebased_edits",
-                                        "kept_edits",
+                                        "kept_edits", "clashes",
                                         "overwritten_edits")
                                 .allMatch(field -> result.path(field).equals(other.result.path(field))));
     }

@@ -15,11 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 
-/** Makes a table's edits. Every value is unique, so each cell that is read points to one write. */
+/** Makes a table's edits. Most values are unique, so that a cell points to one write, and the rest agree with many files. */
 final class Editor {
     private static final int CONTENDED_KEYS = 12;
     private static final int BUSY_KEYS = 150;
     private static final int EDITED_KEYS = 6000;
+
+    /** These are edited one request at a time: the rows don't always show in which order a clear and another edit came. */
+    private static final int FIRST_CLEARED_KEY = 20;
+
+    private static final int CLEARED_KEYS = 10;
 
     /** Makes runs outgrow what a committer merges by itself, so that builders compact. */
     private static final String BALLAST = "=".repeat(300);
@@ -35,11 +40,31 @@ final class Editor {
     }
 
     static String anyKey(RandomGenerator random) {
-        return DataFile.key(random.nextInt(Session.pick(random, List.of(CONTENDED_KEYS, BUSY_KEYS, EDITED_KEYS))));
+        return DataFile.key(anyIndex(random));
+    }
+
+    private static int anyIndex(RandomGenerator random) {
+        return random.nextInt(Session.pick(random, List.of(CONTENDED_KEYS, BUSY_KEYS, EDITED_KEYS)));
+    }
+
+    private static String sharedKey(RandomGenerator random) {
+        int index = anyIndex(random);
+        return DataFile.key(index < FIRST_CLEARED_KEY ? index : index + CLEARED_KEYS);
+    }
+
+    /** Only one caller at a time. */
+    void editOrClear(RandomGenerator random) {
+        String key = DataFile.key(FIRST_CLEARED_KEY + random.nextInt(CLEARED_KEYS));
+        Edit clear = new Edit("clear", key, null);
+        writes.write(random, switch (random.nextInt(8)) {
+            case 0, 1 -> Edits.of(clear);
+            case 2 -> Edits.of(anyEdit(random, key), clear, edit(random, "put", key));
+            default -> Edits.of(anyEdit(random, key));
+        });
     }
 
     void edit(RandomGenerator random) {
-        String key = anyKey(random);
+        String key = sharedKey(random);
         switch (random.nextInt(12)) {
             case 0 -> writes.write(random, batch(random, key));
             case 1 -> writes.write(random, session.profile.reshapes() ? batch(random, key) : bulk(random));
@@ -62,9 +87,9 @@ final class Editor {
     private Edits batch(RandomGenerator random, String key) {
         return Edits.of(
                 anyEdit(random, key),
-                edit(random, "put", anyKey(random)),
+                edit(random, "put", sharedKey(random)),
                 anyEdit(random, key),
-                anyEdit(random, anyKey(random)));
+                anyEdit(random, sharedKey(random)));
     }
 
     private Edits bulk(RandomGenerator random) {
@@ -87,10 +112,10 @@ final class Editor {
         }
         Map<String, String> row = new HashMap<>();
         for (int i = 0; i < 2; i++) {
-            row.put(Session.pick(random, List.of("a", "b", "c")), "e" + session.unique());
+            row.put(Session.pick(random, List.of("a", "b", "c")), random.nextInt(3) == 0 ? DataFile.USUAL : "e" + session.unique());
         }
-        if (session.profile.reshapes() && random.nextInt(25) == 0) {
-            row.put(DataFile.EXTRA_COLUMN, "e" + session.unique());
+        if (session.profile.reshapes() && random.nextInt(12) == 0) {
+            row.put(Session.pick(random, DataFile.EXTRA_COLUMNS), "e" + session.unique());
         }
         return new Edit(op, key, row);
     }

@@ -3,10 +3,10 @@ package almanac.checker.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.checker.record.DataFile;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
+import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Reply;
 import almanac.client.AlmanacClientException;
 import almanac.client.Commit;
@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ final class Library {
     }
 
     private Commit edit(Edits batch, WriteOptions keyed) {
-        if (batch.edits().size() > 1) {
+        if (batch.edits().size() > 1 || batch.edits().getFirst().op().equals("clear")) {
             return table.edit(batch.edits().stream().map(Library::edit).toList(), keyed);
         }
         WriteOptions options =
@@ -81,7 +82,8 @@ final class Library {
         return switch (edit.op()) {
             case "put" -> Edit.put(edit.key(), Objects.requireNonNull(edit.row()));
             case "patch" -> Edit.patch(edit.key(), Objects.requireNonNull(edit.row()));
-            default -> Edit.delete(edit.key());
+            case "delete" -> Edit.delete(edit.key());
+ default -> Edit.clear(edit.key());
         };
     }
 
@@ -89,7 +91,10 @@ final class Library {
         UploadOptions options = options(key, request.options());
         options = request.overwriteEdits() ? options.overwriteEdits(true) : options;
         options = request.allowSchemaChange() ? options.allowSchemaChange(true) : options;
-        DataFile file = request.file();
+        for (Map.Entry<String, String> option : new TreeMap<>(request.more()).entrySet()) {
+ options = options.with(option.getKey(), option.getValue());
+ }
+ DataFile file = request.file();
         if (file.span() % 2 == 0) {
             return table.replace(Csv.of(file.csv(1, 1)), options).json();
         }

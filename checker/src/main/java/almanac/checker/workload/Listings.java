@@ -12,10 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.JsonNode;
 
-/** Reads what has happened to a table: its changes, its history, and the edits that an upload met. */
+/** Reads what has happened to a table: its changes, its history, its held edits, and those that an upload met. */
 final class Listings {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -54,21 +55,32 @@ final class Listings {
         });
     }
 
-    void uploadEdits(RandomGenerator random, Request.UploadEdits request) {
+    void heldEdits(RandomGenerator random) {
+        boolean onlyClashes = random.nextBoolean();
+        String path = "/edits?limit=" + Session.pick(random, List.of(100, 1000)) + (onlyClashes ? "&clashes=true" : "");
+        session.call(session.anyNode(random), "", Step.READ, new Request.HeldEdits(onlyClashes), node -> edits(node, path, edit -> List.of(
+                edit.path("key"),
+                Digest.hash(Json.row(edit.path("row"))),
+                Digest.hash(Json.row(edit.path("file_row"))),
+                edit.path("columns"),
+                edit.path("clash"),
+                edit.path("version"))));
+    }
+
+    Call uploadEdits(RandomGenerator random, Request.UploadEdits request) {
         String path = "/uploads/" + request.upload() + "/edits?limit=" + Session.pick(random, List.of(100, 1000));
-        session.call(session.anyNode(random), "", Step.READ, request, node -> {
-            List<JsonNode> pages = new ArrayList<>();
-            Reply last = pages(session, node, path, Integer.MAX_VALUE, pages);
-            List<?> edits = pages.stream()
-                    .flatMap(page -> page.path("edits").valueStream())
-                    .map(edit -> List.of(
+        return session.call(session.anyNode(random), "", Step.READ, request, node -> edits(node, path, edit -> List.of(
                             edit.path("kind"),
                             edit.path("key"),
                             Digest.hash(Json.row(edit.path("before"))),
-                            Digest.hash(Json.row(edit.path("after")))))
-                    .toList();
-            return last.status() == 200 ? Reply.of(200, Map.of("edits", edits)) : last;
-        });
+                            Digest.hash(Json.row(edit.path("after"))))));
+    }
+
+    private Reply edits(Node node, String path, Function<JsonNode, List<?>> line) {
+        List<JsonNode> pages = new ArrayList<>();
+        Reply last = pages(session, node, path, Integer.MAX_VALUE, pages);
+        List<?> edits = pages.stream().flatMap(page -> page.path("edits").valueStream()).map(line).toList();
+        return last.status() == 200 ? Reply.of(200, Map.of( "edits", edits)) : last;
     }
 
     /** Reads the next page of changes. They show in which order the edits of one version were applied. */

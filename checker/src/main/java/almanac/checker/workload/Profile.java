@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param fileSpan how many keys its files range over
  * @param drops whether it is also dropped and made again
- * @param reshapes whether its uploads add and remove a column
+ * @param reshapes whether its uploads add, rename and remove a column
  * @param moves whether its number of copies changes
  */
 record Profile(
@@ -21,6 +21,11 @@ record Profile(
             // No later commit comes in time to cover for one that a copy has missed.
             new Profile("sparse", 8000, 40_000, 300, false, false, false),
             new Profile("quiet", 200_000, 600_000, 60_000, false, false, false));
+
+    /** Whether its {@code settle_hours} is 0. The others keep the default, which no run reaches. */
+    boolean settlesAtOnce() {
+        return fileSpan <= 300 && !reshapes;
+    }
 
     /** Whether its files are large enough to be staged, and come often enough to aim a fault at. */
     boolean stages() {

@@ -3,10 +3,10 @@ package almanac.checker.workload;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
+import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Message;
 import almanac.checker.workload.Http.Reply;
 import java.io.IOException;
@@ -14,6 +14,8 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Flow;
@@ -44,7 +46,11 @@ final class Uploader {
 
     void fill(RandomGenerator random) {
         writes.write(random, new Request.Create());
-        writes.write(random, new Upload(file(random), Options.NONE, false, true, Intent.COMMIT));
+        if (session.profile.settlesAtOnce()) {
+            Message message = Message.of("PATCH", session.path(), Map.of("settle_hours", 0));
+            writes.settle(random, "", Step.READ, new Request.Settle(0), message);
+        }
+        writes.write(random, new Upload(file(random, 1, false), Options.NONE, false, true, Intent.COMMIT, Map.of()));
     }
 
     void change(RandomGenerator random) {
@@ -71,12 +77,10 @@ final class Uploader {
     }
 
     private void followUp(RandomGenerator random, JsonNode result) {
-        if (result.has("version") && random.nextBoolean()) {
-            listings.uploadEdits(
-                    random,
-                    new Request.UploadEdits(
-                            result.path("upload").asString(),
-                            result.path("version").asLong()));
+        // Only this list tells which old deletions the upload found forgotten.
+        if (result.has("version")) {
+            Request.UploadEdits edits = new Request.UploadEdits(result.path("upload").asString(), result.path("version").asLong());
+            Session.until(Call::settled, _ -> listings.uploadEdits(random, edits));
         }
         if (result.has("version") && !result.path("created").asBoolean() && random.nextInt(4) == 0) {
             Session.pause(random.nextInt(1000));
@@ -95,8 +99,9 @@ final class Uploader {
                 "/replace" + Writes.query(upload),
                 upload.file().csv(1, 1));
         if (upload.intent() == Intent.COMMIT) {
-            writes.write(random, key, upload);
-            writes.repeat(random, key, upload, true);
+            JsonNode result = writes.write(random, key, upload).reply();
+ writes.repeat(random, key, upload, true);
+ followUp(random, result);
         }
     }
 
@@ -200,13 +205,31 @@ final class Uploader {
     private Upload upload(RandomGenerator random, Intent intent) {
         boolean reshapes = session.profile.reshapes();
         boolean overwrites = random.nextInt(reshapes ? 4 : 8) == 0;
-        return new Upload(file(random), options(random), overwrites, reshapes && random.nextInt(6) > 0, intent);
+        DataFile file = file(random, random.nextInt(12) == 0 ? 3 : 1, intent != Intent.BROKEN_FILE && random.nextInt(8) == 0);
+        return new Upload(file, options(random), overwrites, reshapes && random.nextInt(6) > 0, intent, more(random, file));
     }
 
-    private DataFile file(RandomGenerator random) {
-        int span = session.profile.fileSpan();
-        return new DataFile(
-                session.unique(), random.nextInt(span / 2, span), session.profile.reshapes() && random.nextBoolean());
+    private DataFile file(RandomGenerator random, int shrunkBy, boolean cut) {
+        int span = session.profile.fileSpan() / shrunkBy;
+        String extra = session.profile.reshapes() && random.nextInt(3) > 0 ? Session.pick(random, DataFile.EXTRA_COLUMNS) : null;
+        return new DataFile(session.unique(), random.nextInt(span / 2, span), extra, cut);
+    }
+
+    private static Map<String, String> more(RandomGenerator random, DataFile file) {
+        Map<String, String> more = new HashMap<>();
+        if (random.nextInt(3) == 0) {
+            more.put("on_clash", Session.pick(random, List.of("edit", "file", "file", "file", "refuse")));
+        }
+        if (random.nextInt(4) == 0) {
+            more.put("allow_shrink", "true");
+        }
+        if (random.nextInt(8) == 0) {
+            more.put("expect_rows", Long.toString(file.digest().rows() + random.nextInt(4) / 3));
+        }
+        if (file.extra() != null && random.nextInt(3) == 0) {
+            more.put("rename", (file.extra().equals("d") ? "e:" : "d:") + file.extra());
+        }
+        return more;
     }
 
     private Options options(RandomGenerator random) {

@@ -3,12 +3,12 @@ package almanac.checker.workload;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
+import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Message;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
@@ -133,11 +134,9 @@ final class Writes {
     private Request another(Request request) {
         if (request instanceof Upload upload) {
             DataFile file = new DataFile(
-                    session.unique(), upload.file().span(), upload.file().wide());
+                    session.unique(), upload.file().span(), upload.file().extra(), upload.file().cut());
             return new Upload(
-                    file, upload.options(), upload.overwriteEdits(), upload.allowSchemaChange(), Intent.COMMIT);
-        }
-        return Edits.of(new Edit("put", DataFile.key(0), Map.of("a", "reused" + session.unique())));
+                    file, upload.options(), upload.overwriteEdits(), upload.allowSchemaChange(), Intent.COMMIT, upload.more()); } return Edits.of(new Edit("put", DataFile.key(0), Map.of("a", "reused" + session.unique())));
     }
 
     private Message message(Request request) {
@@ -158,7 +157,7 @@ final class Writes {
     }
 
     private Message message(Edits batch) {
-        if (batch.edits().size() > 1) {
+        if (batch.edits().size() > 1 || batch.edits().getFirst().op().equals("clear")) {
             return Message.of("POST", session.path() + "/edits", Map.of("edits", batch.edits()));
         }
         Edit edit = batch.edits().getFirst();
@@ -192,7 +191,8 @@ final class Writes {
         if (upload.intent() == Intent.DRY_RUN) {
             query.add("dry_run=true");
         }
-        return query.toString();
+        new TreeMap<>(upload.more()).forEach((option, value) -> query.add(option + "=" + value));
+ return query.toString();
     }
 
     private static StringJoiner query(Options options) {

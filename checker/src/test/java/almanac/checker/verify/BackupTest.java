@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
-import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Entry;
 import almanac.checker.record.Request;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +85,7 @@ class BackupTest extends DoctoredRecord {
     @Test
     void aLaterUploadTellsWhetherTheBackupHeldADeletionOfNothing() {
         long start = nowMicros;
-        DataFile file = new DataFile(1, 20, false);
+        DataFile file = new DataFile(1, 20, null, false);
         String added = IntStream.range(1, 20)
                 .mapToObj(DataFile::key)
                 .filter(key -> file.row(key) != null)
@@ -93,13 +94,12 @@ class BackupTest extends DoctoredRecord {
         call("delete", Step.WRITE, Request.Edits.of(new Request.Edit("delete", added, null)), 200, "{'version':3}");
         lose(start, nowMicros);
         recovered("table", JUMP, "x");
-        int overwritten = file.row(KEY) == null ? 1 : 2;
-        String reply = "{'version':%d,'base':%d,'rows':%d,'rebased_edits':0,'kept_edits':%d,'overwritten_edits':%d}"
-                .formatted(JUMP + 1, JUMP, file.digest().rows(), 2 - overwritten, overwritten);
+        String reply = "{'version':%d,'base':%d,'rows':%d,'previous_rows':0,'rebased_edits':0,'kept_edits':2,'clashes':%d,'overwritten_edits':0}"
+                .formatted(JUMP + 1, JUMP, file.digest().rows(), file.row(KEY) == null ? 1 : 2);
         call(
                 "upload",
                 Step.WRITE,
-                new Request.Upload(file, Request.Options.NONE, false, false, Request.Intent.COMMIT),
+                new Request.Upload(file, Request.Options.NONE, false, false, Request.Intent.COMMIT, Map.of()),
                 200,
                 reply);
         assertThat(broken()).isEmpty();

@@ -1,11 +1,10 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.DataFile;
-import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Entry;
 import almanac.checker.record.Json;
-import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
@@ -13,6 +12,7 @@ import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Route;
 import almanac.checker.record.Request.Upload;
+import almanac.checker.record.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 /** Each test goes on from a table whose one row was put at version 2, and doctors what a client hears next. */
 abstract class DoctoredRecord {
     static final String KEY = DataFile.key(0);
-    static final Upload EMPTY_FILE = new Upload(DataFile.NONE, Options.NONE, false, false, Intent.COMMIT);
+    static final Upload EMPTY_FILE = new Upload(DataFile.NONE, Options.NONE, false, false, Intent.COMMIT, Map.of());
 
     final List<Entry> record = new ArrayList<>(List.of(new Entry.Run("tenant", 1, 86_400)));
     long nowMicros;
@@ -44,7 +44,7 @@ abstract class DoctoredRecord {
     }
 
     static String uploaded(long version, long base, int rebased, int kept) {
-        return "{'version':%d,'base':%d,'rows':0,'rebased_edits':%d,'kept_edits':%d,'overwritten_edits':0}"
+        return "{'version':%d,'base':%d,'rows':0,'previous_rows':0,'clashes':0,'rebased_edits':%d,'kept_edits':%d,'overwritten_edits':0}"
                 .formatted(version, base, rebased, kept);
     }
 

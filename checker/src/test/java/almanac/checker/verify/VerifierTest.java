@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
-import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Step;
-import almanac.checker.record.Request;
+import almanac.checker.record.Entry;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
@@ -14,13 +13,14 @@ import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Route;
 import almanac.checker.record.Request.Upload;
+import almanac.checker.record.Request;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class VerifierTest extends DoctoredRecord {
     private static final Upload OLD_BASE =
-            new Upload(DataFile.NONE, new Options(1L, null), false, false, Intent.COMMIT);
+            new Upload(DataFile.NONE, new Options(1L, null), false, false, Intent.COMMIT, Map.of());
 
     @Test
     void anHonestRecordBreaksNothing() {
@@ -89,7 +89,7 @@ class VerifierTest extends DoctoredRecord {
 
     @Test
     void catchesAnUploadThatCommitsOverEditsThatItWasToRefuse() {
-        Upload upload = new Upload(DataFile.NONE, new Options(1L, null), false, false, Intent.COMMIT);
+        Upload upload = new Upload(DataFile.NONE, new Options(1L, null), false, false, Intent.COMMIT, Map.of());
         call("upload", Step.WRITE, upload, 200, uploaded(3, 1, 1, 0));
         assertThat(broken()).containsExactly(Promise.UPLOAD_CONFLICTS);
     }
@@ -152,7 +152,7 @@ class VerifierTest extends DoctoredRecord {
 
     @Test
     void catchesHalfAFileThatIsTakenForAWholeOne() {
-        call("upload", Step.CUT, new Upload(DataFile.NONE, Options.NONE, false, false, Intent.GIVE_UP), 200, "{}");
+        call("upload", Step.CUT, new Upload(DataFile.NONE, Options.NONE, false, false, Intent.GIVE_UP, Map.of()), 200, "{}");
         assertThat(broken()).containsExactly(Promise.REFUSALS);
     }
 
@@ -172,7 +172,7 @@ class VerifierTest extends DoctoredRecord {
     @Test
     void catchesChangesThatExpireWithUploads() {
         for (long version = 3; version < 9; version++) {
-            Upload upload = new Upload(new DataFile(version, 0, false), Options.NONE, false, false, Intent.COMMIT);
+            Upload upload = new Upload(new DataFile(version, 0, null, false), Options.NONE, false, false, Intent.COMMIT, Map.of());
             call("upload" + version, Step.WRITE, upload, 200, uploaded(version, version - 1, 0, 1));
         }
         call("", Step.READ, new Request.Scan(2L, false), 410, error("version_expired"));
@@ -214,9 +214,9 @@ class VerifierTest extends DoctoredRecord {
 
     @Test
     void catchesADryRunThatHidesARemovedRow() {
-        Upload dry = new Upload(DataFile.NONE, Options.NONE, true, false, Intent.DRY_RUN);
+        Upload dry = new Upload(DataFile.NONE, Options.NONE, true, false, Intent.DRY_RUN, Map.of());
         String reply =
-                "{'version':2,'base':2,'rows':0,'rebased_edits':0,'kept_edits':0,'overwritten_edits':1,'added':0,'changed':0,'removed':%d}";
+                "{'version':2,'base':2,'rows':0,'previous_rows':0,'clashes':0,'rebased_edits':0,'kept_edits':0,'overwritten_edits':1,'added':0,'changed':0,'removed':%d}";
         call("honest", Step.WRITE, dry, 200, reply.formatted(1));
         assertThat(broken()).isEmpty();
         call("doctored", Step.WRITE, dry, 200, reply.formatted(0));
@@ -310,6 +310,6 @@ class VerifierTest extends DoctoredRecord {
     }
 
     private static Upload reshape(boolean wide, boolean allowed) {
-        return new Upload(new DataFile(0, 0, wide), Options.NONE, false, allowed, Intent.COMMIT);
+        return new Upload(new DataFile(0, 0, wide ? "d" : null, false), Options.NONE, false, allowed, Intent.COMMIT, Map.of());
     }
 }

@@ -21,7 +21,7 @@ final class KeyHistory {
 
         final int second;
 
-        /** True if it stands for the row at its version, and everything older has been forgotten. */
+        /** True if it sums up the edits up to its version, which have been forgotten. */
         final boolean summary;
 
         volatile @Nullable Edit previous;

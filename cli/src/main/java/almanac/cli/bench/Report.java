@@ -48,13 +48,13 @@ final class Report {
     void replace(String label, Run.Replace replace) {
         line(
                 label,
-                "%,d MB sent in %.2f s, acknowledged at %.2f s, live at %.2f s; edits rebased %s, kept %s, overwritten %s",
+                "%,d MB sent in %.2f s, acknowledged at %.2f s, live at %.2f s; edits rebased %s, kept %s, clashing %s, overwritten %s",
                 replace.bytes() / 1_000_000,
                 replace.sent(),
                 replace.acknowledged(),
                 replace.live(),
                 replace.reply().path("rebased_edits"),
-                replace.reply().path("kept_edits"),
+                replace.reply().path("kept_edits"), replace.reply().path("clashes"),
                 replace.reply().path("overwritten_edits"));
         line("", "CPU seconds meanwhile: %s", replace.cpu());
     }

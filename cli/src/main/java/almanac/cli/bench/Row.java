@@ -42,12 +42,6 @@ final class Row {
         return row & ~mask | other & mask;
     }
 
-    /** A mask of the columns in which two rows differ. */
-    static long differences(long one, long other) {
-        long bits = one ^ other;
-        return ((bits & PRICE) == 0 ? 0 : PRICE) | ((bits & TEAM) == 0 ? 0 : TEAM) | ((bits & NOTES) == 0 ? 0 : NOTES);
-    }
-
     static String columnName(int column) {
         return switch (column) {
             case 0 -> "sku";

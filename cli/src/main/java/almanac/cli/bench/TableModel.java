@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a table must hold at each version, worked out from the acknowledgements alone by the rules of the public
  * contract. Writers take the lock; {@link #expected} takes none.
+ *
+ * <p>No edit ever ends here. Two files take turns, so one that stops agreeing with an edit has the value from before the
+ * agreement, which is a clash. So each place holds what was last written to it, and all others follow the file.
  */
 final class TableModel {
     /** The row depends on a write whose acknowledgement is still on its way. Ask again later. */
@@ -26,7 +29,20 @@ final class TableModel {
 
     private static final long NO_UPLOAD = Long.MAX_VALUE;
 
-    private record Upload(int file, long base, long version) {}
+    private record Upload(int file, long version) {}
+
+    /** What an edit and those before it hold. */
+    private record Held(long row, long mask) {
+        static Held by(@Nullable Edit newest) {
+            long row = 0;
+            long mask = 0;
+            for (Edit edit = newest; edit != null && mask != KeyHistory.WHOLE_ROW; edit = edit.previous) {
+                row = Row.with(edit.row, mask, row);
+                mask |= edit.mask;
+            }
+            return new Held(row, mask);
+        }
+    }
 
     private final Dataset dataset;
     private final int table;
@@ -70,7 +86,7 @@ final class TableModel {
                     .formatted(uploadOpenedAt, base, version));
         }
         Upload[] longer = Arrays.copyOf(uploads, uploads.length + 1);
-        longer[uploads.length] = new Upload(nextFile(), base, version);
+        longer[uploads.length] = new Upload(nextFile(), version);
         uploads = longer;
         if (longer.length == 1) {
             explained = version;
@@ -105,7 +121,7 @@ final class TableModel {
         history.inFlightAfter = KeyHistory.NONE_IN_FLIGHT;
         acknowledge(version);
         if (--history.editsUntilTrim == 0) {
-            trim(key, history, second);
+            trim(history, second);
         }
     }
 
@@ -150,44 +166,15 @@ final class TableModel {
         if (upload < 0) {
             return FORGOTTEN;
         }
-        if (edit == null) {
-            return dataset.fileRow(table, key, uploads[upload].file());
+        Held held = Held.by(edit);
+        if (held.mask() == KeyHistory.WHOLE_ROW) {
+            return held.row();
         }
-        if (edit.version <= uploads[upload].version()) {
-            return afterUpload(key, edit, upload);
-        }
-        if (edit.mask == KeyHistory.WHOLE_ROW) {
-            return edit.row;
-        }
-        long before = rowAt(key, edit.previous, edit.version - 1);
-        return before < 0 ? before : Row.with(before, edit.mask, edit.row);
-    }
-
-    /** The row that an upload leaves, given the edits before its commit. Those after its base are applied last. */
-    private long afterUpload(int key, @Nullable Edit edit, int upload) {
-        if (edit == null || edit.version <= uploads[upload].base()) {
-            return byDefaultRule(
-                    dataset.fileRow(table, key, uploads[upload - 1].file()),
-                    dataset.fileRow(table, key, uploads[upload].file()),
-                    rowAt(key, edit, uploads[upload].base()));
-        }
-        if (edit.mask == KeyHistory.WHOLE_ROW) {
-            return edit.row;
-        }
-        long under = afterUpload(key, edit.previous, upload);
-        if (under == Row.ABSENT) {
-            return rowAt(key, edit, edit.version);
-        }
-        return under < 0 ? under : Row.with(under, edit.mask, edit.row);
-    }
-
-    /** An upload changes only what its file changed since the previous file. */
-    private static long byDefaultRule(long oldRow, long newRow, long now) {
-        if (newRow == oldRow || now == FORGOTTEN) {
-            return now;
-        }
-        boolean allPresent = oldRow != Row.ABSENT && newRow != Row.ABSENT && now != Row.ABSENT;
-        return allPresent ? Row.with(now, Row.differences(oldRow, newRow), newRow) : newRow;
+        int file = uploads[upload].file();
+        long under = dataset.fileRow(table, key, file);
+        // A patched row that this file drops stays whole, as the other file left it.
+        boolean staysWhole = under == Row.ABSENT && edit != null;
+        return Row.with(staysWhole ? dataset.fileRow(table, key, 1 - file) : under, held.mask(), held.row());
     }
 
     private int uploadAt(long version) {
@@ -213,24 +200,17 @@ final class TableModel {
     }
 
     /** Sums up the old edits in one. The next look comes when the list has doubled, so an edit costs constant time. */
-    private void trim(int key, KeyHistory history, int second) {
+    private void trim(KeyHistory history, int second) {
         Edit newer = requireNonNull(history.newest);
         int kept = 1;
         for (Edit edit = newer.previous; edit != null; newer = edit, edit = edit.previous, kept++) {
-            if (second - edit.second > MEMORY_SECONDS && isSettled(edit.version)) {
-                long row = rowAt(key, edit, edit.version);
-                newer.previous = new Edit(edit.version, row, KeyHistory.WHOLE_ROW, edit.second, true, null);
+            if (second - edit.second > MEMORY_SECONDS ) {
+                Held held = Held.by(edit);
+                newer.previous = new Edit(edit.version, held.row(), held.mask(), edit.second, true, null);
                 break;
             }
         }
         history.editsUntilTrim = kept;
-    }
-
-    /** Whether no upload, past or to come, needs to look below this version to find a row at or above it. */
-    private boolean isSettled(long version) {
-        int next = uploadAt(version) + 1;
-        return version <= Math.min(explained, uploadOpenedAt)
-                && (next == uploads.length || version <= uploads[next].base());
     }
 
     /** How many edits are remembered. */

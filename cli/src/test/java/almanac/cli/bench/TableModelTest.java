@@ -4,26 +4,32 @@ import static almanac.cli.bench.Dataset.HOT;
 import static almanac.cli.bench.KeyHistory.WHOLE_ROW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.reference.Edited;
+import almanac.reference.Incoming;
+import almanac.reference.Meeting;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The model works backward from a version. This plays the same writes forward, and keeps every version whole. */
+/** The model works backward from a version. This plays the same writes forward on the reference model, and keeps every version whole. */
 class TableModelTest {
     private static final int ROWS = 200;
     private static final int KEYS = ROWS + 4;
 
-    private record RacingEdit(int key, long row, long mask, long rowAfter) {}
+    private static final Map<String, Long> COLUMNS = Map.of("price", Row.PRICE, "team", Row.TEAM, "notes", Row.NOTES);
+    private static final long SETTLE_MILLIS = 12 * 3_600_000L;
 
     private final Dataset dataset = new Dataset(7, "test", new Dataset.Shape(1, 1, 1, ROWS, 1, 0));
     private final Findings findings = new Findings();
     private final TableModel model = new TableModel(dataset, HOT, findings);
     private final List<long[]> versions = new ArrayList<>();
-    private final List<RacingEdit> racing = new ArrayList<>();
+    private Map<String, Edited> edits = new HashMap<>();
     private int file;
     private int base = -1;
 
@@ -65,50 +71,53 @@ class TableModelTest {
             } else if (base < 0) {
                 model.uploadOpened();
                 base = versions.size() - 1;
-                racing.clear();
+                
             } else {
                 commitUpload();
             }
         }
     }
 
-    /** Half fall on the rows that come and go with the files. */
+    /** Half fall on the rows that come and go with the files, and half agree with one of the files. */
     private void edit(SplittableRandom random, int second) {
         int key = random.nextBoolean() ? random.nextInt(KEYS) : (ROWS + random.nextInt(6)) % KEYS;
         long[] rows = versions.getLast().clone();
         int kind = random.nextInt(5);
-        long row = kind == 0 ? Row.ABSENT : Row.of(random.nextLong(), true);
+        long inAFile = dataset.fileRow(HOT, key, random.nextInt(2));
+        long row = kind == 0 ? Row.ABSENT : inAFile >= 0 && random.nextBoolean() ? inAFile : Row.of(random.nextLong(), true);
         long mask = kind < 2 || rows[key] == Row.ABSENT ? WHOLE_ROW : kind == 2 ? Row.PRICE : Row.TEAM;
         assertThat(model.editSent(key)).isTrue();
         assertThat(model.seemsPresent(key)).isEqualTo(rows[key] != Row.ABSENT);
         rows[key] = Row.with(rows[key], mask, row);
-        racing.add(new RacingEdit(key, row, mask, rows[key]));
+        Map<String, String> fileRow = cells(dataset.fileRow(HOT, key, file), WHOLE_ROW);
+        Edited before = edits.getOrDefault("" + key, Edited.not(fileRow));
+        long version = versions.size();
+        edits.put("" + key, row == Row.ABSENT ? before.delete(version, fileRow) : mask == WHOLE_ROW ? before.put(version, cells(row, mask), fileRow) : before.patch(version, cells(row, mask), fileRow));
         versions.add(rows);
         model.editCommitted(key, row, mask, versions.size() - 1, second);
     }
 
     private void commitUpload() {
-        long[] rows = versions.get(base).clone();
-        for (int key = 0; key < KEYS; key++) {
-            long oldRow = dataset.fileRow(HOT, key, file);
-            long newRow = dataset.fileRow(HOT, key, 1 - file);
-            if (oldRow >= 0 && newRow >= 0 && rows[key] >= 0) {
-                for (long column : new long[] {Row.PRICE, Row.TEAM, Row.NOTES}) {
-                    if ((oldRow & column) != (newRow & column)) {
-                        rows[key] = Row.with(rows[key], column, newRow);
-                    }
-                }
-            } else if (oldRow != newRow) {
-                rows[key] = newRow;
-            }
-        }
-        for (RacingEdit edit : racing) {
-            long under = rows[edit.key()];
-            rows[edit.key()] = under == Row.ABSENT ? edit.rowAfter() : Row.with(under, edit.mask(), edit.row());
-        }
+        file = 1 - file;
+        Incoming.Rows next = key -> cells(dataset.fileRow(HOT, Integer.parseInt(key), file), WHOLE_ROW);
+        // A step is a minute, so that agreements last long enough to settle.
+        Incoming.Way way = new Incoming.Upload(Incoming.Earlier.EDIT_WINS, 60_000L * versions.size(), SETTLE_MILLIS);
+        edits = new HashMap<>(new Meeting(edits, new Incoming(COLUMNS.keySet(), next, base, way)).edits());
+        long[] rows = new long[KEYS];
+        Arrays.setAll(rows, key -> packed(edits.getOrDefault("" + key, Edited.not(next.row("" + key))).row()));
         versions.add(rows);
         model.uploadCommitted(base, versions.size() - 1);
-        file = 1 - file;
         base = -1;
+    }
+
+    private static Map<String, String> cells(long row, long mask) {
+        Map<String, String> cells = new HashMap<>();
+        COLUMNS.forEach((column, bits) -> cells.put(column, Long.toString(row & bits)));
+        cells.keySet().removeIf(column -> (COLUMNS.get(column) & mask) == 0);
+        return row == Row.ABSENT ? null : cells;
+    }
+
+    private static long packed(Map<String, String> row) {
+        return row == null ? Row.ABSENT : row.values().stream().mapToLong(Long::parseLong).sum();
     }
 }

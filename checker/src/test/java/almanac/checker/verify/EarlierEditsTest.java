@@ -1,0 +1,67 @@
+package almanac.checker.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.checker.record.DataFile;
+import almanac.checker.record.Digest;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request.Intent;
+import almanac.checker.record.Request.Options;
+import almanac.checker.record.Request.Upload;
+import almanac.checker.record.Request;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EarlierEditsTest extends DoctoredRecord {
+    /** The first of the files that have the edited row. */
+    private static final DataFile CLASHING = IntStream.range(1, 10)
+            .mapToObj(seed -> new DataFile(seed, 1, null, false))
+            .filter(file -> file.row(KEY) != null)
+            .findFirst()
+            .orElseThrow();
+
+    @Test
+    void catchesAFileThatWinsAClashUnasked() {
+        call("upload", Step.WRITE, upload(CLASHING, Map.of()), 200, reply(3, CLASHING, DataFile.NONE, 0, 1, 1));
+        assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    @Test
+    void catchesAClashThatIsNotRefused() {
+        Upload refusing = upload(CLASHING, Map.of("on_clash", "refuse"));
+        call("honest", Step.WRITE, refusing, 409, error("conflict"));
+        assertThat(broken()).isEmpty();
+        call("doctored", Step.WRITE, refusing, 200, reply(3, CLASHING, DataFile.NONE, 1, 1, 0));
+        assertThat(broken()).containsExactly(Promise.UPLOAD_CONFLICTS);
+    }
+
+    @Test
+    void catchesAListThatHidesAClash() {
+        call("upload", Step.WRITE, upload(CLASHING, Map.of()), 200, reply(3, CLASHING, DataFile.NONE, 1, 1, 0));
+        String list = "{'edits':[['%s',%d,%d,['a','b','c'],true,2]]}".formatted(KEY, Digest.hash(row("x")), Digest.hash(CLASHING.row(KEY)));
+        call("", Step.READ, new Request.HeldEdits(true), 200, list);
+        assertThat(broken()).isEmpty();
+        call("", Step.READ, new Request.HeldEdits(true), 200, "{'edits':[]}");
+        assertThat(broken()).containsExactly(Promise.HELD_EDITS);
+    }
+
+    @Test
+    void catchesAShrunkFileThatCommits() {
+        DataFile whole = new DataFile(CLASHING.seed(), 200, null, false);
+        call("whole", Step.WRITE, upload(whole, Map.of()), 200, reply(3, whole, DataFile.NONE, 1, 1, 0));
+        call("honest", Step.WRITE, upload(CLASHING, Map.of()), 409, error("too_few_rows"));
+        assertThat(broken()).isEmpty();
+        call("doctored", Step.WRITE, upload(CLASHING, Map.of()), 200, reply(4, CLASHING, whole, 1, 1, 0));
+        assertThat(broken()).containsExactly(Promise.WHOLE_FILES);
+    }
+
+    private static Upload upload(DataFile file, Map<String, String> options) {
+        return new Upload(file, Options.NONE, false, false, Intent.COMMIT, options);
+    }
+
+    private static String reply(long version, DataFile file, DataFile previous, int kept, int clashes, int overwritten) {
+        return "{'version':%d,'base':%d,'rows':%d,'previous_rows':%d,'rebased_edits':0,'kept_edits':%d,'clashes':%d,'overwritten_edits':%d}"
+                .formatted(version, version - 1, file.digest().rows(), previous.digest().rows(), kept, clashes, overwritten);
+    }
+}
