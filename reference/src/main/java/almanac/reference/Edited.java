@@ -88,21 +88,16 @@ public record Edited(
                 emptiedAt);
     }
 
-    /**
-     * With these places over a file. A held row that the file lacks stays whole, and is empty in columns that are new.
-     *
-     * @param whole where its other cells come from then
-     */
+    /** With these places over a row, whose cells are empty in columns that it lacks. */
     Edited over(
-            @Nullable Map<String, String> fileRow,
-            @Nullable Map<String, String> whole,
+            @Nullable Map<String, String> beneath,
             Collection<String> columns,
             Map<String, Place> held,
             Deletion remembered) {
         boolean deleted = held.values().stream().anyMatch(place -> place.has(null));
-        Map<String, String> next = deleted ? null : fileRow;
+        Map<String, String> next = deleted ? null : beneath;
         if (!deleted && !held.isEmpty()) {
-            Map<String, String> below = Objects.requireNonNull(fileRow == null ? whole : fileRow);
+            Map<String, String> below = Objects.requireNonNull(beneath);
             next = new TreeMap<>();
             for (String column : columns) {
                 Place place = held.get(column);

@@ -96,7 +96,7 @@ final class KeyMeeting {
         if (before.isDeletion() && fileRow != null) {
             deletion = deletion.metByKey(later.isEmpty());
         }
-        Edited after = before.over(fileRow, before.row(), incoming.columns(), held, deletion);
+        Edited after = before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, deletion);
         countOverwritten(ended, after);
         return after;
     }
@@ -123,16 +123,22 @@ final class KeyMeeting {
             held.clear();
         }
         later.forEach((name, place) -> held.put(name, Place.written(place.value(), place.version(), inFile(name))));
-        boolean isLater = before.editedAt() > incoming.base();
+        boolean isLater = !later.isEmpty() || before.emptiedAt() > incoming.base();
+        // Only a patch leaves in force a deletion that comes back, and so stays whole.
+        boolean overFile = before.emptiedAt() > incoming.base() || source.row() == null && later.containsKey(Place.ROW);
         Edited after = (isLater ? before : source)
                 .over(
-                        fileRow,
-                        source.row() == null || before.emptiedAt() > incoming.base() ? before.row() : source.row(),
+                        held.isEmpty() ? fileRow : orWhole(overFile ? fileRow : source.row()),
                         incoming.columns(),
                         held,
                         isLater ? source.deletion().saved(fileRow == null) : source.deletion());
         countOverwritten(earlier, after);
         return after;
+    }
+
+    /** A held row with nothing beneath it stays whole. */
+    private @Nullable Map<String, String> orWhole(@Nullable Map<String, String> beneath) {
+        return beneath == null ? before.row() : beneath;
     }
 
     private void countOverwritten(Map<String, Place> ended, Edited after) {

@@ -47,7 +47,7 @@ final class Commits {
         List<Write> writes = history.writes(version);
         Set<String> keys = writes.stream().flatMap(Write::edits).map(Edit::key).collect(Collectors.toSet());
         long deletes = keys.stream()
-                .filter(key -> history.model.row(version, key) == null)
+                .filter(key -> history.model.edited(version, key).isDeletion())
                 .count();
         Write whole = writes.stream()
                 .filter(write -> write.result().has("upload"))
