@@ -20,7 +20,13 @@ public sealed interface Request {
     }
 
     /** @param more its other options, as in a query */
-    record Upload(DataFile file, Options options, boolean overwriteEdits, boolean allowSchemaChange, Intent intent, Map<String, String> more)
+    record Upload(
+            DataFile file,
+            Options options,
+            boolean overwriteEdits,
+            boolean allowSchemaChange,
+            Intent intent,
+            Map<String, String> more)
             implements Request {
         public String onClash() {
             return more.getOrDefault("on_clash", "edit");
@@ -41,7 +47,7 @@ public sealed interface Request {
 
     record Settle(int hours) implements Request {}
 
- record Lookup(List<String> keys, long minVersion, Route route) implements Request {}
+    record Lookup(List<String> keys, long minVersion, Route route) implements Request {}
 
     /** An export, or all pages of rows. The reply holds only the version, a count and a digest. */
     record Scan(@Nullable Long version, boolean paged) implements Request {}
@@ -55,9 +61,9 @@ public sealed interface Request {
     record UploadEdits(String upload, long version) implements Request {}
 
     /** All pages of the held edits. The reply holds hashes in place of rows. */
- record HeldEdits(boolean onlyClashes) implements Request {}
+    record HeldEdits(boolean onlyClashes) implements Request {}
 
- record Info() implements Request {}
+    record Info() implements Request {}
 
     /** A lookup with a token that has just been made. */
     record Granted() implements Request {}

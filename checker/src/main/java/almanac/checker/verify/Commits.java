@@ -1,8 +1,8 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.Entry.Call;
-import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request;
+import almanac.checker.record.Request.Edit;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -11,11 +11,9 @@ import tools.jackson.databind.JsonNode;
 /** Checks the replies of {@code GET T/history}. */
 final class Commits {
     private final History history;
-    
 
     Commits(History history) {
         this.history = history;
-        
     }
 
     void check(Call read, boolean all, Report report) {

@@ -55,7 +55,7 @@ final class EditOrder {
     private void apply(State state, int index) {
         Edits write = writes.get(index);
         Edited edited = state.edited();
- Map<String, String> row = edited.row();
+        Map<String, String> row = edited.row();
         if (write.ifAbsent() && row != null
                 || write.ifMatch() != null && !write.ifMatch().row().equals(row)) {
             return;

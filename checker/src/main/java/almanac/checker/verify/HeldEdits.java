@@ -18,14 +18,20 @@ record HeldEdits(History history) {
 
     /** The listing names no version, so it may be of any that can have been current during the request. */
     void check(Call read, boolean onlyClashes, Report report) {
-        List<Line> listed = read.reply().path("edits").valueStream().map(HeldEdits::line).toList();
-        long first = Math.max(history.known.before(read.startMicros()), listed.stream().mapToLong(Line::version).max().orElse(0));
+        List<Line> listed =
+                read.reply().path("edits").valueStream().map(HeldEdits::line).toList();
+        long first = Math.max(
+                history.known.before(read.startMicros()),
+                listed.stream().mapToLong(Line::version).max().orElse(0));
         long last = history.possible.at(read.endMicros());
         if (history.reaches(last)) {
             report.check(
                     Promise.HELD_EDITS,
-                    LongStream.rangeClosed(first, last).anyMatch(version -> differences(read, version, onlyClashes, listed).isEmpty()),
-                    () -> "Versions %d to %d of %s don't fit. The first: %s".formatted(first, last, read.table(), differences(read, first, onlyClashes, listed)));
+                    LongStream.rangeClosed(first, last)
+                            .anyMatch(version -> differences(read, version, onlyClashes, listed)
+                                    .isEmpty()),
+                    () -> "Versions %d to %d of %s don't fit. The first: %s"
+                            .formatted(first, last, read.table(), differences(read, first, onlyClashes, listed)));
         }
     }
 
@@ -39,19 +45,21 @@ record HeldEdits(History history) {
                 differences.add(line + " for " + history.model.edited(version, line.key()));
             }
         }
-        missing.values().removeIf(edited -> edited.isForgettable() && history.commitExpired(edited.editedAt(), read.endMicros()));
+        missing.values()
+                .removeIf(
+                        edited -> edited.isForgettable() && history.commitExpired(edited.editedAt(), read.endMicros()));
         missing.forEach((key, edited) -> differences.add("no " + key + " for " + edited));
         return differences;
     }
 
     private static Line line(JsonNode edit) {
         return new Line(
-                    edit.path(0).asString(),
-                    edit.path(1).asLong(),
-                    edit.path(2).asLong(),
-                    edit.path(3).valueStream().map(JsonNode::asString).collect(Collectors.toSet()),
-                    edit.path(4).asBoolean(),
-                    edit.path(5).asLong());
+                edit.path(0).asString(),
+                edit.path(1).asLong(),
+                edit.path(2).asLong(),
+                edit.path(3).valueStream().map(JsonNode::asString).collect(Collectors.toSet()),
+                edit.path(4).asBoolean(),
+                edit.path(5).asLong());
     }
 
     private Line line(long version, String key, Edited edited) {

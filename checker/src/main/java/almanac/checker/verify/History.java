@@ -3,9 +3,9 @@ package almanac.checker.verify;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Json;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
-import almanac.checker.record.Request;
 import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class History {
     private long lastSentMicros = Long.MIN_VALUE + 1;
 
     History(String table, Backup.Start start, List<Call> reads, long historySeconds, Report report) {
- historyMicros = historySeconds * 1_000_000;
+        historyMicros = historySeconds * 1_000_000;
         model = start.model();
         firstVersion = start.version();
         lastVersion = firstVersion;
@@ -96,7 +96,11 @@ final class History {
 
     /** Of an upload, a restore, an undo or a dry run. */
     Replacement replacement(Write write) {
-        return new Replacement(model, write, version -> commitExpired(version, write.endMicros()), write.dryRun() ? null : keptByUpload.get(write.version()));
+        return new Replacement(
+                model,
+                write,
+                version -> commitExpired(version, write.endMicros()),
+                write.dryRun() ? null : keptByUpload.get(write.version()));
     }
 
     /** What the history calls a version's commit. */
@@ -212,7 +216,11 @@ final class History {
         }
         if (writes.stream().anyMatch(write -> write.editsBeyond(DataFile.COLUMNS))
                 && !report.check(
-                        Promise.COLUMNS, writes.stream().noneMatch(write -> write.editsBeyond(model.file(version).columns())), () -> "There was no such column: " + writes)) {
+                        Promise.COLUMNS,
+                        writes.stream()
+                                .noneMatch(write ->
+                                        write.editsBeyond(model.file(version).columns())),
+                        () -> "There was no such column: " + writes)) {
             return false;
         }
         List<JsonNode> listed = changes.get(version);
@@ -232,8 +240,7 @@ final class History {
     }
 
     /** Where several orders are allowed, the changes say which was taken, and every other read must then agree. */
-    private boolean replayKey(
-            long version, String key, List<Edits> writes, Map<String, JsonNode> shown) {
+    private boolean replayKey(long version, String key, List<Edits> writes, Map<String, JsonNode> shown) {
         Edited before = model.edited(version - 1, key);
         List<Edited> results = EditOrder.results(model, version, key, writes);
         List<Edit> edits = edits(version, key);
@@ -248,9 +255,14 @@ final class History {
             report.saw("rows edited by several writes in one version");
         }
         JsonNode change = shown.get(key);
-        List<Edited> fitting = results.stream().filter(result -> change == null || shows(change, result)).toList();
+        List<Edited> fitting = results.stream()
+                .filter(result -> change == null || shows(change, result))
+                .toList();
         if (change != null || results.size() > 1) {
-            report.check(Promise.EXACT_CHANGES, fitting.size() == 1, () -> "The changes show " + change + ". " + context.get());
+            report.check(
+                    Promise.EXACT_CHANGES,
+                    fitting.size() == 1,
+                    () -> "The changes show " + change + ". " + context.get());
         }
         List<Edited> chosen = fitting.isEmpty() ? results : fitting;
         model.write(version, key, chosen.getFirst());
@@ -262,9 +274,11 @@ final class History {
         Map<String, String> cells = Json.row(change.path("row"));
         Map<String, String> row = result.row();
         if (change.path("op").asString().equals("clear")) {
- return !result.isHeld();
- }
- return isPartial(change) && row != null && cells != null ? row.entrySet().containsAll(cells.entrySet()) : Objects.equals(cells, row);
+            return !result.isHeld();
+        }
+        return isPartial(change) && row != null && cells != null
+                ? row.entrySet().containsAll(cells.entrySet())
+                : Objects.equals(cells, row);
     }
 
     private static boolean isPartial(JsonNode change) {

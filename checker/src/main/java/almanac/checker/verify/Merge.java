@@ -28,7 +28,8 @@ record Merge(Model model, Request request, long base, long before) {
     /** An undo gives columns their old names back. */
     private Map<String, String> renames() {
         if (request instanceof Request.Undo) {
-            return model.renames(base).entrySet().stream().collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
+            return model.renames(base).entrySet().stream()
+                    .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
         }
         return request instanceof Request.Upload upload ? upload.renames() : Map.of();
     }
@@ -40,7 +41,8 @@ record Merge(Model model, Request request, long base, long before) {
         edits.replaceAll((_, edited) -> renames().isEmpty() ? edited : edited.renamed(renames()));
         Incoming.Way way = request instanceof Request.Upload upload
                 ? new Incoming.Upload(
-                        Incoming.Earlier.of(upload.overwriteEdits(), upload.options().base() != null, upload.onClash()),
+                        Incoming.Earlier.of(
+                                upload.overwriteEdits(), upload.options().base() != null, upload.onClash()),
                         0,
                         model.settleMillis)
                 : new Incoming.Restore(model.edits(source()));
@@ -51,7 +53,8 @@ record Merge(Model model, Request request, long base, long before) {
     List<String> forgettable(LongPredicate expired) {
         return model.edits(before).entrySet().stream()
                 .filter(edit -> edit.getValue().isForgettable() && request instanceof Request.Upload)
-                .filter(edit -> edit.getValue().editedAt() <= base && expired.test(edit.getValue().editedAt()))
+                .filter(edit -> edit.getValue().editedAt() <= base
+                        && expired.test(edit.getValue().editedAt()))
                 .map(Map.Entry::getKey)
                 .filter(key -> file().row(key) != null)
                 .toList();
@@ -66,7 +69,8 @@ record Merge(Model model, Request request, long base, long before) {
     /** A key's row before the commit, in the new columns. One that is added is empty. */
     @Nullable
     Map<String, String> reshaped(String key) {
-        Map<String, String> row = Edited.not(model.row(before, key)).renamed(renames()).row();
+        Map<String, String> row =
+                Edited.not(model.row(before, key)).renamed(renames()).row();
         if (row == null) {
             return null;
         }
@@ -85,7 +89,8 @@ record Merge(Model model, Request request, long base, long before) {
     }
 
     boolean renamesNoColumn() {
-        return request instanceof Request.Upload && !model.file(before).columns().containsAll(renames().keySet());
+        return request instanceof Request.Upload
+                && !model.file(before).columns().containsAll(renames().keySet());
     }
 
     /** Whether the guard against shrunk and cut files stops it. */
@@ -96,7 +101,9 @@ record Merge(Model model, Request request, long base, long before) {
     }
 
     boolean missesExpectedRows() {
-        String expected = request instanceof Request.Upload upload ? upload.more().get("expect_rows") : null;
-        return expected != null && Long.parseLong(expected) != model.size(file()).rows();
+        String expected =
+                request instanceof Request.Upload upload ? upload.more().get("expect_rows") : null;
+        return expected != null
+                && Long.parseLong(expected) != model.size(file()).rows();
     }
 }

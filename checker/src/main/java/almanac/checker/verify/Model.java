@@ -24,7 +24,7 @@ final class Model {
 
     private final Map<Long, Map<String, String>> renames = new HashMap<>();
 
- /** The versions from one upload, restore or drop to the next. */
+    /** The versions from one upload, restore or drop to the next. */
     private record Era(DataFile file, Map<String, NavigableMap<Long, Edited>> keys) {}
 
     void setSettleHours(long hours) {

@@ -4,10 +4,10 @@ import almanac.checker.record.Digest;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Json;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Route;
 import almanac.checker.record.Request.Scan;
-import almanac.checker.record.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +60,8 @@ final class Reads {
                 new Commits(history).check(read, commits.all(), report);
             } else if (read.request() instanceof Request.UploadEdits edits && history.reaches(edits.version())) {
                 checkUploadEdits(read, edits.version());
-            } else if (read.request() instanceof Request.HeldEdits held ) { new HeldEdits(history).check(read, held.onlyClashes(), report);
+            } else if (read.request() instanceof Request.HeldEdits held) {
+                new HeldEdits(history).check(read, held.onlyClashes(), report);
             }
         }
         checkEnd(table, reads.stream().filter(read -> read.step() == Step.FINAL).toList());
@@ -104,8 +105,7 @@ final class Reads {
     private void checkUploadEdits(Call read, long version) {
         history.writes(version).stream()
                 .filter(write -> write.request() instanceof Request.Upload)
-                .forEach(write ->
-                        history.replacement(write).uploadReport().checkList(read, write, report));
+                .forEach(write -> history.replacement(write).uploadReport().checkList(read, write, report));
     }
 
     private void checkLookup(Call read, Lookup lookup) {
@@ -179,7 +179,7 @@ final class Reads {
                 switch (read.request()) {
                     case Scan _ -> wasDropped || refusals.expired(asked == null ? first : asked, micros);
                     case Request.HeldEdits _ -> refusals.expired(first, micros);
- case Request.Changes changes -> history.commitExpired(changes.after() + 2, micros);
+                    case Request.Changes changes -> history.commitExpired(changes.after() + 2, micros);
                     case Request.UploadEdits edits -> history.commitExpired(edits.version(), micros);
                     default -> false;
                 };

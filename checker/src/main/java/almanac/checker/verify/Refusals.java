@@ -1,11 +1,11 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.Entry.Fault;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Seen;
-import almanac.checker.record.Request;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,15 +22,14 @@ final class Refusals {
 
     private final History history;
     private final Model model;
-    
+
     private final List<Fault> fullDisks;
 
     /** @param fullDisks the faults that left a disk short of room */
-    Refusals(History history,  List<Fault> fullDisks) {
+    Refusals(History history, List<Fault> fullDisks) {
         this.fullDisks = fullDisks;
         this.history = history;
         model = history.model;
-        
     }
 
     void check(Write write, Report report) {
@@ -66,7 +65,10 @@ final class Refusals {
             case "too_few_rows" -> meets(write, Math.min(base, first), last, Merge::shrinks);
             case "row_count_mismatch" -> new Merge(model, request, base, last).missesExpectedRows();
             case "unknown_column" ->
-                any(first, last, version -> write.editsBeyond(model.file(version).columns()))
+                any(
+                                first,
+                                last,
+                                version -> write.editsBeyond(model.file(version).columns()))
                         || meets(write, Math.min(base, first), last, Merge::renamesNoColumn);
             case "table_exists" ->
                 request instanceof Request.Create
@@ -99,7 +101,12 @@ final class Refusals {
         boolean fixed = write.options().base() != null || write.openedBase() >= 0;
         return any(leastBase, fixed ? leastBase : last, base -> {
             boolean reshapes = new Merge(model, write.request(), base, last).changesColumns();
-            return any(base, reshapes ? last : base, before -> new Merge(model, write.request(), base, before).meet(List.of()).mayConflict());
+            return any(
+                    base,
+                    reshapes ? last : base,
+                    before -> new Merge(model, write.request(), base, before)
+                            .meet(List.of())
+                            .mayConflict());
         });
     }
 

@@ -63,7 +63,7 @@ final class Replacement {
         }
         if (write.request() instanceof Request.Upload upload) {
             model.setRenames(write.version(), upload.renames());
- upload.more().keySet().forEach(option -> report.saw("uploads committed with " + option));
+            upload.more().keySet().forEach(option -> report.saw("uploads committed with " + option));
             checkCounts(report);
         }
         model.beginEra(write.version(), merge.file());
@@ -85,7 +85,8 @@ final class Replacement {
                         edited.stream(),
                         IntStream.range(0, span).mapToObj(DataFile::key).filter(key -> !edited.contains(key)))
                 .forEach(key -> {
-                    Map<String, String> now = merge.changesColumns() ? model.row(merge.before(), key) : merge.reshaped(key);
+                    Map<String, String> now =
+                            merge.changesColumns() ? model.row(merge.before(), key) : merge.reshaped(key);
                     Map<String, String> next = merge.result(meeting, key);
                     if (!Objects.equals(now, next)) {
                         expected.merge(now == null ? "added" : next == null ? "removed" : "changed", 1L, Long::sum);
@@ -117,7 +118,8 @@ final class Replacement {
                 && base <= merge.before()
                 && (declared == null || declared == base)
                 && model.erasBetween(base, merge.before()) == 0
-                && !(write.options().refusesEdits() && !meeting.counted(Count.REBASED).isEmpty())
+                && !(write.options().refusesEdits()
+                        && !meeting.counted(Count.REBASED).isEmpty())
                 && !meeting.refusesClash();
         if (!report.check(Promise.UPLOAD_CONFLICTS, allowed, write::toString)) {
             return false;
@@ -126,6 +128,7 @@ final class Replacement {
             report.check(Promise.WHOLE_FILES, !merge.shrinks() && !merge.missesExpectedRows(), write::toString);
         }
         boolean asked = !(write.request() instanceof Request.Upload upload) || upload.allowSchemaChange();
-        return !merge.changesColumns() || report.check(Promise.COLUMNS, asked && !meeting.mustConflict(), write::toString);
+        return !merge.changesColumns()
+                || report.check(Promise.COLUMNS, asked && !meeting.mustConflict(), write::toString);
     }
 }

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** The edits that an upload must list. */
 record UploadReport(Merge merge, Meeting meeting) {
-    private static final Map<Count, String> KINDS =
-            Map.of(Count.REBASED, "rebased", Count.KEPT, "kept", Count.CLASHED, "clash", Count.OVERWRITTEN, "overwritten");
+    private static final Map<Count, String> KINDS = Map.of(
+            Count.REBASED, "rebased", Count.KEPT, "kept", Count.CLASHED, "clash", Count.OVERWRITTEN, "overwritten");
 
     private record Line(String kind, String key, long beforeHash, long afterHash) {}
 
@@ -33,7 +33,9 @@ record UploadReport(Merge merge, Meeting meeting) {
         Set<Line> optional = lines(meeting::mayCount);
         List<Line> extra = new ArrayList<>(listed);
         extra.removeIf(line -> missing.remove(line) || optional.contains(line));
-        long counted = Stream.of(Count.values()).mapToLong(count -> write.count(count.field)).sum();
+        long counted = Stream.of(Count.values())
+                .mapToLong(count -> write.count(count.field))
+                .sum();
         report.check(
                 Promise.UPLOAD_EDITS,
                 missing.isEmpty() && extra.isEmpty() && listed.size() == counted,
@@ -68,6 +70,10 @@ record UploadReport(Merge merge, Meeting meeting) {
     private String describe(Line line) {
         String key = line.key();
         return "%s (was %s, new file %s, result %s)"
-                .formatted(line, merge.model().edited(merge.before(), key), merge.file().row(key), merge.result(meeting, key));
+                .formatted(
+                        line,
+                        merge.model().edited(merge.before(), key),
+                        merge.file().row(key),
+                        merge.result(meeting, key));
     }
 }

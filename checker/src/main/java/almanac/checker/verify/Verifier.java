@@ -1,10 +1,10 @@
 package almanac.checker.verify;
 
+import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Fault;
 import almanac.checker.record.Entry.Recovered;
 import almanac.checker.record.Entry.Recovery;
-import almanac.checker.record.Entry;
 import almanac.checker.verify.Backup.Start;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -3,10 +3,10 @@ package almanac.checker.verify;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Json;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
-import almanac.checker.record.Request;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +67,8 @@ record Write(
     }
 
     boolean editsBeyond(List<String> columns) {
-        return edits().anyMatch(edit -> edit.row() != null && !columns.containsAll(edit.row().keySet()));
+        return edits().anyMatch(edit ->
+                edit.row() != null && !columns.containsAll(edit.row().keySet()));
     }
 
     Options options() {
@@ -185,7 +186,8 @@ record Write(
                                         "upload",
                                         "rows",
                                         "rebased_edits",
-                                        "kept_edits", "clashes",
+                                        "kept_edits",
+                                        "clashes",
                                         "overwritten_edits")
                                 .allMatch(field -> result.path(field).equals(other.result.path(field))));
     }

@@ -56,11 +56,13 @@ final class Editor {
     void editOrClear(RandomGenerator random) {
         String key = DataFile.key(FIRST_CLEARED_KEY + random.nextInt(CLEARED_KEYS));
         Edit clear = new Edit("clear", key, null);
-        writes.write(random, switch (random.nextInt(8)) {
-            case 0, 1 -> Edits.of(clear);
-            case 2 -> Edits.of(anyEdit(random, key), clear, edit(random, "put", key));
-            default -> Edits.of(anyEdit(random, key));
-        });
+        writes.write(
+                random,
+                switch (random.nextInt(8)) {
+                    case 0, 1 -> Edits.of(clear);
+                    case 2 -> Edits.of(anyEdit(random, key), clear, edit(random, "put", key));
+                    default -> Edits.of(anyEdit(random, key));
+                });
     }
 
     void edit(RandomGenerator random) {
@@ -112,7 +114,9 @@ final class Editor {
         }
         Map<String, String> row = new HashMap<>();
         for (int i = 0; i < 2; i++) {
-            row.put(Session.pick(random, List.of("a", "b", "c")), random.nextInt(3) == 0 ? DataFile.USUAL : "e" + session.unique());
+            row.put(
+                    Session.pick(random, List.of("a", "b", "c")),
+                    random.nextInt(3) == 0 ? DataFile.USUAL : "e" + session.unique());
         }
         if (session.profile.reshapes() && random.nextInt(12) == 0) {
             row.put(Session.pick(random, DataFile.EXTRA_COLUMNS), "e" + session.unique());

@@ -3,10 +3,10 @@ package almanac.checker.workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.checker.record.DataFile;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
-import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Reply;
 import almanac.client.AlmanacClientException;
 import almanac.client.Commit;
@@ -83,7 +83,7 @@ final class Library {
             case "put" -> Edit.put(edit.key(), Objects.requireNonNull(edit.row()));
             case "patch" -> Edit.patch(edit.key(), Objects.requireNonNull(edit.row()));
             case "delete" -> Edit.delete(edit.key());
- default -> Edit.clear(edit.key());
+            default -> Edit.clear(edit.key());
         };
     }
 
@@ -92,9 +92,9 @@ final class Library {
         options = request.overwriteEdits() ? options.overwriteEdits(true) : options;
         options = request.allowSchemaChange() ? options.allowSchemaChange(true) : options;
         for (Map.Entry<String, String> option : new TreeMap<>(request.more()).entrySet()) {
- options = options.with(option.getKey(), option.getValue());
- }
- DataFile file = request.file();
+            options = options.with(option.getKey(), option.getValue());
+        }
+        DataFile file = request.file();
         if (file.span() % 2 == 0) {
             return table.replace(Csv.of(file.csv(1, 1)), options).json();
         }

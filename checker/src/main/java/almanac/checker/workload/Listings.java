@@ -58,29 +58,48 @@ final class Listings {
     void heldEdits(RandomGenerator random) {
         boolean onlyClashes = random.nextBoolean();
         String path = "/edits?limit=" + Session.pick(random, List.of(100, 1000)) + (onlyClashes ? "&clashes=true" : "");
-        session.call(session.anyNode(random), "", Step.READ, new Request.HeldEdits(onlyClashes), node -> edits(node, path, edit -> List.of(
-                edit.path("key"),
-                Digest.hash(Json.row(edit.path("row"))),
-                Digest.hash(Json.row(edit.path("file_row"))),
-                edit.path("columns"),
-                edit.path("clash"),
-                edit.path("version"))));
+        session.call(
+                session.anyNode(random),
+                "",
+                Step.READ,
+                new Request.HeldEdits(onlyClashes),
+                node -> edits(
+                        node,
+                        path,
+                        edit -> List.of(
+                                edit.path("key"),
+                                Digest.hash(Json.row(edit.path("row"))),
+                                Digest.hash(Json.row(edit.path("file_row"))),
+                                edit.path("columns"),
+                                edit.path("clash"),
+                                edit.path("version"))));
     }
 
     Call uploadEdits(RandomGenerator random, Request.UploadEdits request) {
         String path = "/uploads/" + request.upload() + "/edits?limit=" + Session.pick(random, List.of(100, 1000));
-        return session.call(session.anyNode(random), "", Step.READ, request, node -> edits(node, path, edit -> List.of(
-                            edit.path("kind"),
-                            edit.path("key"),
-                            Digest.hash(Json.row(edit.path("before"))),
-                            Digest.hash(Json.row(edit.path("after"))))));
+        return session.call(
+                session.anyNode(random),
+                "",
+                Step.READ,
+                request,
+                node -> edits(
+                        node,
+                        path,
+                        edit -> List.of(
+                                edit.path("kind"),
+                                edit.path("key"),
+                                Digest.hash(Json.row(edit.path("before"))),
+                                Digest.hash(Json.row(edit.path("after"))))));
     }
 
     private Reply edits(Node node, String path, Function<JsonNode, List<?>> line) {
         List<JsonNode> pages = new ArrayList<>();
         Reply last = pages(session, node, path, Integer.MAX_VALUE, pages);
-        List<?> edits = pages.stream().flatMap(page -> page.path("edits").valueStream()).map(line).toList();
-        return last.status() == 200 ? Reply.of(200, Map.of( "edits", edits)) : last;
+        List<?> edits = pages.stream()
+                .flatMap(page -> page.path("edits").valueStream())
+                .map(line)
+                .toList();
+        return last.status() == 200 ? Reply.of(200, Map.of("edits", edits)) : last;
     }
 
     /** Reads the next page of changes. They show in which order the edits of one version were applied. */

@@ -3,10 +3,10 @@ package almanac.checker.workload;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
-import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Message;
 import almanac.checker.workload.Http.Reply;
 import java.io.IOException;
@@ -79,7 +79,8 @@ final class Uploader {
     private void followUp(RandomGenerator random, JsonNode result) {
         // Only this list tells which old deletions the upload found forgotten.
         if (result.has("version")) {
-            Request.UploadEdits edits = new Request.UploadEdits(result.path("upload").asString(), result.path("version").asLong());
+            Request.UploadEdits edits = new Request.UploadEdits(
+                    result.path("upload").asString(), result.path("version").asLong());
             Session.until(Call::settled, _ -> listings.uploadEdits(random, edits));
         }
         if (result.has("version") && !result.path("created").asBoolean() && random.nextInt(4) == 0) {
@@ -100,8 +101,8 @@ final class Uploader {
                 upload.file().csv(1, 1));
         if (upload.intent() == Intent.COMMIT) {
             JsonNode result = writes.write(random, key, upload).reply();
- writes.repeat(random, key, upload, true);
- followUp(random, result);
+            writes.repeat(random, key, upload, true);
+            followUp(random, result);
         }
     }
 
@@ -205,13 +206,17 @@ final class Uploader {
     private Upload upload(RandomGenerator random, Intent intent) {
         boolean reshapes = session.profile.reshapes();
         boolean overwrites = random.nextInt(reshapes ? 4 : 8) == 0;
-        DataFile file = file(random, random.nextInt(12) == 0 ? 3 : 1, intent != Intent.BROKEN_FILE && random.nextInt(8) == 0);
-        return new Upload(file, options(random), overwrites, reshapes && random.nextInt(6) > 0, intent, more(random, file));
+        DataFile file =
+                file(random, random.nextInt(12) == 0 ? 3 : 1, intent != Intent.BROKEN_FILE && random.nextInt(8) == 0);
+        return new Upload(
+                file, options(random), overwrites, reshapes && random.nextInt(6) > 0, intent, more(random, file));
     }
 
     private DataFile file(RandomGenerator random, int shrunkBy, boolean cut) {
         int span = session.profile.fileSpan() / shrunkBy;
-        String extra = session.profile.reshapes() && random.nextInt(3) > 0 ? Session.pick(random, DataFile.EXTRA_COLUMNS) : null;
+        String extra = session.profile.reshapes() && random.nextInt(3) > 0
+                ? Session.pick(random, DataFile.EXTRA_COLUMNS)
+                : null;
         return new DataFile(session.unique(), random.nextInt(span / 2, span), extra, cut);
     }
 

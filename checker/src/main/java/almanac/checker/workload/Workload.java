@@ -1,13 +1,13 @@
 package almanac.checker.workload;
 
 import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
-import almanac.checker.record.Entry;
 import almanac.checker.record.Recorder;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Route;
-import almanac.checker.record.Request;
 import almanac.checker.workload.Cluster.Node;
 import almanac.checker.workload.Http.Message;
 import almanac.client.Almanac;
@@ -132,15 +132,15 @@ public final class Workload implements AutoCloseable {
             Profile profile = table.session().profile;
             Reader reader = table.reader();
             Editor editor = new Editor(table.session(), table.writes(), reader);
-    every(Math.ceilDiv(profile.editMillis(), editFactor), 24, editor::edit);
-    every(5 * profile.editMillis(), 1, editor::editOrClear);
+            every(Math.ceilDiv(profile.editMillis(), editFactor), 24, editor::edit);
+            every(5 * profile.editMillis(), 1, editor::editOrClear);
             every(profile.uploadMillis(), 2, table.uploader()::change);
             every(300, 4, table.writes()::repeat);
             every(50, 32, reader::lookup);
             every(profile.stages() ? 10_000 : 4000, 1, reader::scan);
             every(500, 1, table.listings()::follow);
             every(4000, 1, table.listings()::commits);
- every(Math.min(10_000, 2 * profile.uploadMillis()), 1, table.listings()::heldEdits);
+            every(Math.min(10_000, 2 * profile.uploadMillis()), 1, table.listings()::heldEdits);
             every(500, 2, random -> reader.info(random, Step.READ));
             every(2000, 1, random -> Tokens.use(table.session(), random, revokedToken, new Request.Revoked(0)));
             if (profile.moves()) {

@@ -3,12 +3,12 @@ package almanac.checker.workload;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
-import almanac.checker.record.Request;
 import almanac.checker.workload.Http.Message;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -134,9 +134,19 @@ final class Writes {
     private Request another(Request request) {
         if (request instanceof Upload upload) {
             DataFile file = new DataFile(
-                    session.unique(), upload.file().span(), upload.file().extra(), upload.file().cut());
+                    session.unique(),
+                    upload.file().span(),
+                    upload.file().extra(),
+                    upload.file().cut());
             return new Upload(
-                    file, upload.options(), upload.overwriteEdits(), upload.allowSchemaChange(), Intent.COMMIT, upload.more()); } return Edits.of(new Edit("put", DataFile.key(0), Map.of("a", "reused" + session.unique())));
+                    file,
+                    upload.options(),
+                    upload.overwriteEdits(),
+                    upload.allowSchemaChange(),
+                    Intent.COMMIT,
+                    upload.more());
+        }
+        return Edits.of(new Edit("put", DataFile.key(0), Map.of("a", "reused" + session.unique())));
     }
 
     private Message message(Request request) {
@@ -192,7 +202,7 @@ final class Writes {
             query.add("dry_run=true");
         }
         new TreeMap<>(upload.more()).forEach((option, value) -> query.add(option + "=" + value));
- return query.toString();
+        return query.toString();
     }
 
     private static StringJoiner query(Options options) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
-import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Entry;
+import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Request;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -94,8 +94,9 @@ class BackupTest extends DoctoredRecord {
         call("delete", Step.WRITE, Request.Edits.of(new Request.Edit("delete", added, null)), 200, "{'version':3}");
         lose(start, nowMicros);
         recovered("table", JUMP, "x");
-        String reply = "{'version':%d,'base':%d,'rows':%d,'previous_rows':0,'rebased_edits':0,'kept_edits':2,'clashes':%d,'overwritten_edits':0}"
-                .formatted(JUMP + 1, JUMP, file.digest().rows(), file.row(KEY) == null ? 1 : 2);
+        String reply =
+                "{'version':%d,'base':%d,'rows':%d,'previous_rows':0,'rebased_edits':0,'kept_edits':2,'clashes':%d,'overwritten_edits':0}"
+                        .formatted(JUMP + 1, JUMP, file.digest().rows(), file.row(KEY) == null ? 1 : 2);
         call(
                 "upload",
                 Step.WRITE,

@@ -1,10 +1,11 @@
 package almanac.checker.verify;
 
 import almanac.checker.record.DataFile;
+import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Call;
 import almanac.checker.record.Entry.Step;
-import almanac.checker.record.Entry;
 import almanac.checker.record.Json;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
@@ -12,7 +13,6 @@ import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Route;
 import almanac.checker.record.Request.Upload;
-import almanac.checker.record.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

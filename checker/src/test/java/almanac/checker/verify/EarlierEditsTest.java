@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
 import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Intent;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Upload;
-import almanac.checker.record.Request;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,8 @@ class EarlierEditsTest extends DoctoredRecord {
     @Test
     void catchesAListThatHidesAClash() {
         call("upload", Step.WRITE, upload(CLASHING, Map.of()), 200, reply(3, CLASHING, DataFile.NONE, 1, 1, 0));
-        String list = "{'edits':[['%s',%d,%d,['a','b','c'],true,2]]}".formatted(KEY, Digest.hash(row("x")), Digest.hash(CLASHING.row(KEY)));
+        String list = "{'edits':[['%s',%d,%d,['a','b','c'],true,2]]}"
+                .formatted(KEY, Digest.hash(row("x")), Digest.hash(CLASHING.row(KEY)));
         call("", Step.READ, new Request.HeldEdits(true), 200, list);
         assertThat(broken()).isEmpty();
         call("", Step.READ, new Request.HeldEdits(true), 200, "{'edits':[]}");
@@ -60,8 +61,16 @@ class EarlierEditsTest extends DoctoredRecord {
         return new Upload(file, Options.NONE, false, false, Intent.COMMIT, options);
     }
 
-    private static String reply(long version, DataFile file, DataFile previous, int kept, int clashes, int overwritten) {
+    private static String reply(
+            long version, DataFile file, DataFile previous, int kept, int clashes, int overwritten) {
         return "{'version':%d,'base':%d,'rows':%d,'previous_rows':%d,'rebased_edits':0,'kept_edits':%d,'clashes':%d,'overwritten_edits':%d}"
-                .formatted(version, version - 1, file.digest().rows(), previous.digest().rows(), kept, clashes, overwritten);
+                .formatted(
+                        version,
+                        version - 1,
+                        file.digest().rows(),
+                        previous.digest().rows(),
+                        kept,
+                        clashes,
+                        overwritten);
     }
 }

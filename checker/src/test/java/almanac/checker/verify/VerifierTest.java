@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
-import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Entry;
+import almanac.checker.record.Entry.Step;
+import almanac.checker.record.Request;
 import almanac.checker.record.Request.Edit;
 import almanac.checker.record.Request.Edits;
 import almanac.checker.record.Request.Intent;
@@ -13,7 +14,6 @@ import almanac.checker.record.Request.Lookup;
 import almanac.checker.record.Request.Options;
 import almanac.checker.record.Request.Route;
 import almanac.checker.record.Request.Upload;
-import almanac.checker.record.Request;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -152,7 +152,12 @@ class VerifierTest extends DoctoredRecord {
 
     @Test
     void catchesHalfAFileThatIsTakenForAWholeOne() {
-        call("upload", Step.CUT, new Upload(DataFile.NONE, Options.NONE, false, false, Intent.GIVE_UP, Map.of()), 200, "{}");
+        call(
+                "upload",
+                Step.CUT,
+                new Upload(DataFile.NONE, Options.NONE, false, false, Intent.GIVE_UP, Map.of()),
+                200,
+                "{}");
         assertThat(broken()).containsExactly(Promise.REFUSALS);
     }
 
@@ -172,7 +177,8 @@ class VerifierTest extends DoctoredRecord {
     @Test
     void catchesChangesThatExpireWithUploads() {
         for (long version = 3; version < 9; version++) {
-            Upload upload = new Upload(new DataFile(version, 0, null, false), Options.NONE, false, false, Intent.COMMIT, Map.of());
+            Upload upload = new Upload(
+                    new DataFile(version, 0, null, false), Options.NONE, false, false, Intent.COMMIT, Map.of());
             call("upload" + version, Step.WRITE, upload, 200, uploaded(version, version - 1, 0, 1));
         }
         call("", Step.READ, new Request.Scan(2L, false), 410, error("version_expired"));
@@ -310,6 +316,7 @@ class VerifierTest extends DoctoredRecord {
     }
 
     private static Upload reshape(boolean wide, boolean allowed) {
-        return new Upload(new DataFile(0, 0, wide ? "d" : null, false), Options.NONE, false, allowed, Intent.COMMIT, Map.of());
+        return new Upload(
+                new DataFile(0, 0, wide ? "d" : null, false), Options.NONE, false, allowed, Intent.COMMIT, Map.of());
     }
 }

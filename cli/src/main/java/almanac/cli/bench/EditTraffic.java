@@ -80,7 +80,9 @@ final class EditTraffic {
 
     private Edit choose(int table, int key, long dueNanos) {
         int kind = random.nextInt(10);
-        long row = kind == 0 && deletionLasts(table, key) ? Row.ABSENT : Row.of(random.nextLong(), run.dataset.columns(table) > Row.NARROW_COLUMNS);
+        long row = kind == 0 && deletionLasts(table, key)
+                ? Row.ABSENT
+                : Row.of(random.nextLong(), run.dataset.columns(table) > Row.NARROW_COLUMNS);
         boolean patch = kind == 1 && run.model.table(table).seemsPresent(key);
         long column = random.nextBoolean() ? Row.PRICE : Row.TEAM;
         return new Edit(table, key, row, patch ? column : KeyHistory.WHOLE_ROW, dueNanos);
@@ -89,7 +91,8 @@ final class EditTraffic {
     /** With a short history, a deletion that one file makes needless may be forgotten before the other file comes. */
     private boolean deletionLasts(int table, int key) {
         return !run.cluster.settings().containsKey("history_seconds")
-                || (run.dataset.fileRow(table, key, 0) == Row.ABSENT) == (run.dataset.fileRow(table, key, 1) == Row.ABSENT);
+                || (run.dataset.fileRow(table, key, 0) == Row.ABSENT)
+                        == (run.dataset.fileRow(table, key, 1) == Row.ABSENT);
     }
 
     private void send(Edit edit, Runnable then) {

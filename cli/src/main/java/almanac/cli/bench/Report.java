@@ -54,7 +54,8 @@ final class Report {
                 replace.acknowledged(),
                 replace.live(),
                 replace.reply().path("rebased_edits"),
-                replace.reply().path("kept_edits"), replace.reply().path("clashes"),
+                replace.reply().path("kept_edits"),
+                replace.reply().path("clashes"),
                 replace.reply().path("overwritten_edits"));
         line("", "CPU seconds meanwhile: %s", replace.cpu());
     }

@@ -178,9 +178,11 @@ final class Run {
 
     private JsonNode committed(int table, Reply reply) {
         JsonNode result = reply.json();
-        if (result.path("rows").asLong(-1) != dataset.rows(table) || result.path("overwritten_edits").asLong(-1) != 0) {
-            model.findings.violation(() -> "an upload of %d rows to %s, which may overwrite no edit, was answered with %s"
-                    .formatted(dataset.rows(table), dataset.name(table), reply.text()));
+        if (result.path("rows").asLong(-1) != dataset.rows(table)
+                || result.path("overwritten_edits").asLong(-1) != 0) {
+            model.findings.violation(
+                    () -> "an upload of %d rows to %s, which may overwrite no edit, was answered with %s"
+                            .formatted(dataset.rows(table), dataset.name(table), reply.text()));
         }
         model.table(table)
                 .uploadCommitted(

@@ -204,7 +204,7 @@ final class TableModel {
         Edit newer = requireNonNull(history.newest);
         int kept = 1;
         for (Edit edit = newer.previous; edit != null; newer = edit, edit = edit.previous, kept++) {
-            if (second - edit.second > MEMORY_SECONDS ) {
+            if (second - edit.second > MEMORY_SECONDS) {
                 Held held = Held.by(edit);
                 newer.previous = new Edit(edit.version, held.row(), held.mask(), edit.second, true, null);
                 break;

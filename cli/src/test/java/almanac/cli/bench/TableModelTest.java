@@ -71,7 +71,7 @@ class TableModelTest {
             } else if (base < 0) {
                 model.uploadOpened();
                 base = versions.size() - 1;
-                
+
             } else {
                 commitUpload();
             }
@@ -84,7 +84,9 @@ class TableModelTest {
         long[] rows = versions.getLast().clone();
         int kind = random.nextInt(5);
         long inAFile = dataset.fileRow(HOT, key, random.nextInt(2));
-        long row = kind == 0 ? Row.ABSENT : inAFile >= 0 && random.nextBoolean() ? inAFile : Row.of(random.nextLong(), true);
+        long row = kind == 0
+                ? Row.ABSENT
+                : inAFile >= 0 && random.nextBoolean() ? inAFile : Row.of(random.nextLong(), true);
         long mask = kind < 2 || rows[key] == Row.ABSENT ? WHOLE_ROW : kind == 2 ? Row.PRICE : Row.TEAM;
         assertThat(model.editSent(key)).isTrue();
         assertThat(model.seemsPresent(key)).isEqualTo(rows[key] != Row.ABSENT);
@@ -92,7 +94,13 @@ class TableModelTest {
         Map<String, String> fileRow = cells(dataset.fileRow(HOT, key, file), WHOLE_ROW);
         Edited before = edits.getOrDefault("" + key, Edited.not(fileRow));
         long version = versions.size();
-        edits.put("" + key, row == Row.ABSENT ? before.delete(version, fileRow) : mask == WHOLE_ROW ? before.put(version, cells(row, mask), fileRow) : before.patch(version, cells(row, mask), fileRow));
+        edits.put(
+                "" + key,
+                row == Row.ABSENT
+                        ? before.delete(version, fileRow)
+                        : mask == WHOLE_ROW
+                                ? before.put(version, cells(row, mask), fileRow)
+                                : before.patch(version, cells(row, mask), fileRow));
         versions.add(rows);
         model.editCommitted(key, row, mask, versions.size() - 1, second);
     }
@@ -104,7 +112,10 @@ class TableModelTest {
         Incoming.Way way = new Incoming.Upload(Incoming.Earlier.EDIT_WINS, 60_000L * versions.size(), SETTLE_MILLIS);
         edits = new HashMap<>(new Meeting(edits, new Incoming(COLUMNS.keySet(), next, base, way)).edits());
         long[] rows = new long[KEYS];
-        Arrays.setAll(rows, key -> packed(edits.getOrDefault("" + key, Edited.not(next.row("" + key))).row()));
+        Arrays.setAll(
+                rows,
+                key -> packed(edits.getOrDefault("" + key, Edited.not(next.row("" + key)))
+                        .row()));
         versions.add(rows);
         model.uploadCommitted(base, versions.size() - 1);
         base = -1;
@@ -118,6 +129,8 @@ class TableModelTest {
     }
 
     private static long packed(Map<String, String> row) {
-        return row == null ? Row.ABSENT : row.values().stream().mapToLong(Long::parseLong).sum();
+        return row == null
+                ? Row.ABSENT
+                : row.values().stream().mapToLong(Long::parseLong).sum();
     }
 }

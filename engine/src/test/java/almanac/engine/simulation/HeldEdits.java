@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** Reads a table's held edits, and compares them with the model's. */
 final class HeldEdits {
@@ -49,13 +50,25 @@ final class HeldEdits {
         for (Reads.HeldEdit edit : listed) {
             Edited expected = missing.remove(edit.key());
             if (expected == null || !matches(table, edit, expected)) {
-                differences.add(edit + " for " + table.edited().get(edit.key()) + " at version " + table.version());
+                differences.add(edit + " at version " + table.version() + story(ledger, table, edit.key()));
             }
         }
         missing.values().removeIf(ledger::mayBeForgotten);
-        missing.forEach(
-                (key, edited) -> differences.add("no " + key + " for " + edited + " at version " + table.version()));
+        missing.keySet()
+                .forEach(key ->
+                        differences.add("no " + key + " at version " + table.version() + story(ledger, table, key)));
         return differences;
+    }
+
+    /** The last uploads that met the key, and how it stands. */
+    private static String story(Ledger ledger, Model table, String key) {
+        List<String> lines = LongStream.rangeClosed(1, table.version())
+                .filter(version -> ledger.stepOf(version).replaced() != null)
+                .mapToObj(version -> "\nAt version " + version + ", "
+                        + ledger.stepOf(version).replaced().explain(key))
+                .toList();
+        return String.join("", lines.subList(Math.max(0, lines.size() - 4), lines.size())) + "\nNow it is "
+                + table.edited().get(key);
     }
 
     private static boolean matches(Model table, Reads.HeldEdit edit, Edited expected) {
