@@ -6,6 +6,7 @@ import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
+import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Request;
 import almanac.engine.commit.Writes;
@@ -75,9 +76,9 @@ public final class Tables {
 
     public long create(TableName name, Caller caller, String key, List<String> columns) {
         Schema schema = schemaOf(key, columns);
-        quotas.admitTable(name);
-        return writes.commit(
-                name, new Operation.CreateTable(Request.of(caller, new Content("create", schema)), schema));
+        Request request = Request.of(caller, new Content("create", schema));
+        new KeyedWrites(node, writes::send).checkUnlessRetried(name, request, () -> quotas.admitTable(name));
+        return writes.commit(name, new Operation.CreateTable(request, schema));
     }
 
     public long drop(TableName name, Caller caller) {

@@ -28,6 +28,12 @@ public final class Transaction {
         return require(record);
     }
 
+    /** Takes on the updates of a swap whose conditions it has required already. */
+    public Transaction updating(PointerStore.Swap swap) {
+        updates.addAll(swap.updates());
+        return this;
+    }
+
     public boolean isEmpty() {
         return updates.isEmpty();
     }

@@ -44,9 +44,9 @@ public sealed interface Operation {
             @Nullable Boolean overwriteEdits,
             EditPolicy policy) implements Operation {}
 
-    /** Only binds the request's key, for a write that is idempotent by itself. */
-    @JsonTypeName("bind-key")
-    record BindKey(Request request) implements Operation {}
+    /** Gives a request the outcome that was decided elsewhere, and changes records with it, unless its key has one. */
+    @JsonTypeName("settle")
+    record Settle(Request request, Outcome outcome, PointerStore.Swap records) implements Operation {}
 
     /** Records an upload and its base. With a file that can be committed as it is, commits that instead. */
     @JsonTypeName("open-upload")

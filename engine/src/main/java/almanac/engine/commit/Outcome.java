@@ -29,6 +29,10 @@ public sealed interface Outcome {
     @JsonTypeName("Opened")
     record Opened(long upload, long base, boolean resumable) implements Outcome {}
 
+    /** @param attempt tells it from a twin under the same key */
+    @JsonTypeName("PartSaved")
+    record PartSaved(long attempt, long rows, long sum) implements Outcome {}
+
     /**
      * An upload's end.
      *
@@ -49,6 +53,11 @@ public sealed interface Outcome {
 
         public static Ended without(Upload upload, Upload.State state, Problem problem, @Nullable String digest) {
             return new Ended(upload.id(), state, upload.base(), null, problem, digest, null, List.of());
+        }
+
+        /** As a reply needs it. */
+        public Ended withoutReport() {
+            return new Ended(upload, state, base, result, problem, digest, null, List.of());
         }
 
         Ended moveReport(UnaryOperator<FileRef> move) {

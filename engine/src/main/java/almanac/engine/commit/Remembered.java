@@ -1,19 +1,31 @@
 package almanac.engine.commit;
 
 import almanac.engine.Cbor;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.LayerReader;
 import almanac.format.Decoder;
 import almanac.format.Encoder;
 import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.Layer;
+import almanac.format.Run;
+import almanac.format.Table;
 import almanac.format.Value;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An outcome as a table's runs of outcomes hold it, under an idempotency key or an upload's id. */
 public record Remembered(long fingerprint, Outcome outcome) {
     /** Eight bytes, so that it is never the hash of an idempotency key. */
     public static Key keyOfUpload(KeyHash hash, long upload) {
         return Key.of(hash, ByteBuffer.allocate(Long.BYTES).putLong(upload).array());
+    }
+
+    public static @Nullable Remembered find(LayerReader layers, Table table, Key key) {
+        Value value = layers.find(Run.layers(table.snapshot().outcomes()), List.of(key), ObjectStore.Lane.PROMPT)
+                .get(key);
+        return value == null ? null : decode(value);
     }
 
     public static Remembered decode(Value value) {

@@ -10,6 +10,7 @@ import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
+import almanac.format.Key;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -42,8 +43,7 @@ final class TableOperations {
                 draft.onceAlone(request, () -> create(request, schema));
             case Operation.DropTable(Request request) -> draft.onceAlone(request, () -> drop(request));
             case Operation.Configure configure -> draft.onceAlone(configure.request(), () -> configure(configure));
-            case Operation.BindKey(Request request) ->
-                draft.onceAlone(request, () -> new Outcome.Committed(table.version()));
+            case Operation.Settle settle -> settle(settle);
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);
             case Operation.CloseUpload close -> uploads.close(close);
@@ -90,6 +90,20 @@ final class TableOperations {
                 was.holders());
         draft.transaction().replace(placement.record(), next.on(node.members(), node.catalog(), draft.name()));
         return new Outcome.Committed(table.version());
+    }
+
+    private Outcome settle(Operation.Settle settle) {
+        Key key = draft.keyOf(settle.request());
+        draft.readOutcomes(List.of(key));
+        Remembered earlier = draft.outcome(key);
+        if ((earlier == null || !earlier.isFinal())
+                && !draft.guard(settle.records().conditions())) {
+            return new Outcome.Fenced();
+        }
+        return draft.once(settle.request(), () -> {
+            draft.transaction().updating(settle.records());
+            return settle.outcome();
+        });
     }
 
     private Outcome compact(Operation.Compact compact) {

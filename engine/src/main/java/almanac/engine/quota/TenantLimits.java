@@ -1,16 +1,33 @@
 package almanac.engine.quota;
 
+import almanac.engine.Caller;
+import almanac.engine.Cbor;
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
+import almanac.engine.Sha256;
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.Request;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Each tenant's limits: what the admin set for it, or else the cluster's defaults. */
 public final class TenantLimits {
-    /** By the limits' labels. */
-    record Overrides(Map<String, Long> values) {
+    private static final int MAX_REMEMBERED = 1000;
+
+    /** A change that was made, and the revision by which its idempotency key expires. */
+    record Change(long key, long fingerprint, long revision) {}
+
+    /** The values are by the limits' labels. */
+    record Overrides(Map<String, Long> values, @Nullable List<Change> changes) {
         static final Family<Overrides> FAMILY = Family.of("limits/", Overrides.class);
     }
 
@@ -33,16 +50,37 @@ public final class TenantLimits {
         return own == null ? Map.of() : own.values();
     }
 
-    /** Those in {@code reset} follow the cluster's default again. Tasks only. */
-    public void change(String tenant, Map<Limit, Long> set, Set<Limit> reset) {
+    /** Those in {@code reset} follow the cluster's default again. A retry changes nothing. Tasks only. */
+    public void change(String tenant, Caller caller, Map<Limit, Long> set, Set<Limit> reset) {
+        long key = ByteBuffer.wrap(Sha256.of(caller.idempotencyKey())).getLong();
+        long fingerprint = Cbor.fingerprint(List.of(new TreeMap<>(set), new TreeSet<>(reset)));
         node.catalog().update(transaction -> {
             Versioned<Overrides> record = node.catalog().read(Overrides.FAMILY, tenant);
+            List<Change> changes = remembered(record.value());
+            Optional<Change> earlier =
+                    changes.stream().filter(change -> change.key() == key).findAny();
+            if (earlier.isPresent()) {
+                if (earlier.get().fingerprint() != fingerprint) {
+                    throw Request.keyReused();
+                }
+                return;
+            }
+            if (changes.size() >= MAX_REMEMBERED) {
+                throw ErrorCode.TOO_MANY_REQUESTS.because("A tenant's limits can be changed " + MAX_REMEMBERED
+                        + " times while idempotency keys last. Try again later.");
+            }
+            changes.add(new Change(key, fingerprint, node.catalog().revision()));
             Map<String, Long> next = new TreeMap<>(overrides(tenant));
             set.forEach((limit, value) -> next.put(limit.label(), value));
             reset.forEach(limit -> next.remove(limit.label()));
-            if (!next.equals(overrides(tenant))) {
-                transaction.replace(record, new Overrides(next));
-            }
+            transaction.replace(record, new Overrides(next, changes));
         });
+    }
+
+    private List<Change> remembered(@Nullable Overrides own) {
+        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+        List<Change> changes = new ArrayList<>(own == null || own.changes() == null ? List.of() : own.changes());
+        changes.removeIf(change -> change.revision() < expiredBefore);
+        return changes;
     }
 }

@@ -7,7 +7,9 @@ import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
@@ -19,6 +21,7 @@ import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /** The client's side of an upload in parts: opening it, saving parts, and asking for the commit. */
 public final class PartUploads {
@@ -26,10 +29,14 @@ public final class PartUploads {
 
     private record Open(String kind, UploadOptions options) {}
 
+    private record Put(long upload, int part) {}
+
     private record Finish(long upload, int parts) {}
 
+    private record Abort(long aborted) {}
+
     private final Node node;
-    private final Writes writes;
+    private final KeyedWrites keyed;
     private final UploadLog log;
     private final RowSorter sorter;
     private final Spills spills = new Spills();
@@ -37,7 +44,7 @@ public final class PartUploads {
 
     public PartUploads(Node node, Writes writes, UploadLog log, RowSorter sorter) {
         this.node = node;
-        this.writes = writes;
+        this.keyed = new KeyedWrites(node, writes::send);
         this.log = log;
         this.sorter = sorter;
         this.resumer = new Resumer(node, log, sorter, spills);
@@ -49,11 +56,13 @@ public final class PartUploads {
 
     public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
         Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
-        log.checkRoom(table);
-        if (Upload.of(node.catalog(), table).count() >= MAX_OPEN_PER_TABLE) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because(
-                    "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
-        }
+        keyed.checkUnlessRetried(table, draft.request(), () -> {
+            log.checkRoom(table);
+            if (Upload.of(node.catalog(), table).count() >= MAX_OPEN_PER_TABLE) {
+                throw ErrorCode.TOO_MANY_REQUESTS.because(
+                        "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
+            }
+        });
         return switch (log.writes().send(table, new Operation.OpenUpload(draft, null))) {
             case Outcome.Opened opened -> opened;
             case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
@@ -62,15 +71,24 @@ public final class PartUploads {
     }
 
     /** Returns the part's number of rows once it is saved. */
-    public long putPart(TableName table, long id, int number, Body body, Encoding encoding) {
+    public long putPart(TableName table, Caller caller, long id, int number, Body body, Encoding encoding) {
         if (number < 1 || number > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
         }
-        return log.inSlot(table, () -> savePart(table, id, number, body, encoding));
+        Request request = Request.of(caller, new Put(id, number));
+        SummedBody summed = new SummedBody(node.scheduler(), body);
+        return log.inSlot(table, () -> {
+            Outcome earlier = keyed.earlier(table, request);
+            Outcome outcome = earlier != null ? earlier : savePart(table, request, id, number, summed, encoding);
+            if (outcome instanceof Outcome.PartSaved saved && saved.sum() == summed.sum()) {
+                return saved.rows();
+            }
+            throw Request.keyReused();
+        });
     }
 
-    private long savePart(TableName table, long id, int number, Body body, Encoding encoding) {
-        node.catalog().sync();
+    private Outcome savePart(
+            TableName table, Request request, long id, int number, SummedBody body, Encoding encoding) {
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
         Table current = checkedTable(record);
@@ -82,9 +100,19 @@ public final class PartUploads {
             RowSorter.Spill rows = node.await(source.spill(schema, current.hash()));
             try {
                 Part part = saved.finish(encoding);
-                record(table, id, number, part);
-                spills.put(id, number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));
-                return rows.rows();
+                Outcome mine = new Outcome.PartSaved(part.firstSequence(), rows.rows(), body.sum());
+                Outcome outcome = keyed.once(table, request, transaction -> {
+                    transaction
+                            .require(openRecord(table, id).unchanged())
+                            .replace(node.catalog().read(Part.FAMILY, Part.name(id, number)), part);
+                    return mine;
+                });
+                if (outcome.equals(mine)) {
+                    spills.put(id, number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));
+                } else {
+                    rows.close();
+                }
+                return outcome;
             } catch (RuntimeException e) {
                 rows.close();
                 throw e;
@@ -94,31 +122,70 @@ public final class PartUploads {
 
     /** Freezes the parts. From then on the upload ends without the client, whatever crashes. */
     public void commit(TableName table, Caller caller, long id, int parts) {
+        accept(table, caller, id, parts);
+    }
+
+    /** As {@link #commit}, and waits for the upload's end. */
+    public UploadResult commitAndWait(TableName table, Caller caller, long id, int parts) {
+        Outcome.Ended end = accept(table, caller, id, parts);
+        return end != null ? end.orThrow() : awaitResult(table, id);
+    }
+
+    /** Aborts an upload unless it has ended, and returns its end. */
+    public Outcome.Ended abort(TableName table, Caller caller, long id) {
+        Request request = Request.of(caller, new Abort(id));
+        Outcome outcome = keyed.earlier(table, request);
+        if (outcome == null) {
+            Outcome end = log.abort(table, id).withoutReport();
+            outcome = keyed.once(table, request, _ -> end);
+        }
+        return (Outcome.Ended) outcome;
+    }
+
+    /** Returns the upload's end, if it has one already. */
+    private Outcome.@Nullable Ended accept(TableName table, Caller caller, long id, int parts) {
         if (parts < 1 || parts > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("An upload has 1 to " + Limits.UPLOAD_PARTS + " parts.");
         }
-        Outcome.Ended end = log.status(table, id).end();
-        writes.commit(table, new Operation.BindKey(Request.of(caller, new Finish(id, parts))));
-        Problem problem = end == null ? null : end.problem();
-        // Said again as it was, a full disk or a failure would tell the client to keep retrying.
+        Request request = Request.of(caller, new Finish(id, parts));
+        Outcome outcome = keyed.once(table, request, transaction -> freeze(table, id, parts, transaction));
+        if (outcome instanceof Outcome.Ended ended) {
+            return lastWord(ended);
+        }
+        UploadStatus status = log.status(table, id);
+        if (status.state() == Upload.State.OPEN) {
+            // Release 0.1.0 bound the key of a commit that it went on to refuse.
+            throw Request.keyReused();
+        }
+        resumer.resumeWhatIsDue();
+        Outcome.Ended end = status.end();
+        return end == null ? null : lastWord(end);
+    }
+
+    /** The end is kept with the key, since the upload may be forgotten first. */
+    private Outcome freeze(TableName table, long id, int parts, Transaction transaction) {
+        Versioned<Upload> record = log.record(table, id);
+        Upload upload = record.value();
+        if (upload == null) {
+            return log.end(table, id).withoutReport();
+        }
+        if (upload.resumable() && upload.progress().state() == Upload.State.OPEN) {
+            checkParts(id, parts);
+            transaction.replace(record, upload.at(Upload.Progress.first(Upload.State.BUILDING, node.id(), parts)));
+        } else if (upload.progress().parts() != parts) {
+            throw ErrorCode.UPLOAD_CLOSED.because("The upload is being committed with other parts.");
+        }
+        return new Outcome.Opened(id, upload.base(), true);
+    }
+
+    /** Said again as it was, a full disk or a failure would tell the client to keep retrying. */
+    private static Outcome.Ended lastWord(Outcome.Ended end) {
+        Problem problem = end.problem();
         if (problem != null && !problem.code().isRefusal()) {
             throw ErrorCode.UPLOAD_CLOSED.because(
                     "The upload has ended and wrote nothing, so start a new one. The cause was: " + problem.message());
         }
-        node.catalog().update(transaction -> {
-            Versioned<Upload> record = log.record(table, id);
-            Upload upload = record.value();
-            if (upload == null) {
-                return;
-            }
-            if (upload.resumable() && upload.progress().state() == Upload.State.OPEN) {
-                checkParts(id, parts);
-                transaction.replace(record, upload.at(Upload.Progress.first(Upload.State.BUILDING, node.id(), parts)));
-            } else if (upload.progress().parts() != parts) {
-                throw ErrorCode.UPLOAD_CLOSED.because("The upload is being committed with other parts.");
-            }
-        });
-        resumer.resumeWhatIsDue();
+        return end;
     }
 
     /** Waits for the end of an upload whose commit was accepted. */
@@ -133,15 +200,6 @@ public final class PartUploads {
     private Schema likelySchema(Upload upload, Table current, List<String> header) {
         Spills.Spilled first = spills.peek(upload.id(), 1);
         return upload.schemaFor(current, first != null && first.schema().hasColumns(header) ? first.header() : header);
-    }
-
-    private void record(TableName table, long id, int number, Part part) {
-        node.catalog().update(transaction -> {
-            Versioned<Part> earlier = node.catalog().read(Part.FAMILY, Part.name(id, number));
-            if (!part.equals(earlier.value())) {
-                transaction.require(openRecord(table, id).unchanged()).replace(earlier, part);
-            }
-        });
     }
 
     /** Ends the upload as soon as it is known to be refused. */

@@ -15,17 +15,14 @@ import almanac.engine.commit.Request;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.history.Scans;
-import almanac.engine.port.ObjectStore;
 import almanac.engine.quota.Quotas;
 import almanac.engine.quota.Shares;
 import almanac.format.Fate;
-import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
-import almanac.format.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,11 +159,8 @@ public final class UploadLog {
     /** The end of an upload whose record is gone from the mirror. */
     Outcome.Ended end(TableName name, long id) {
         Table table = node.table(name);
-        Key key = Remembered.keyOfUpload(table.hash(), id);
-        Value value = node.layers()
-                .find(Run.layers(table.snapshot().outcomes()), List.of(key), ObjectStore.Lane.PROMPT)
-                .get(key);
-        if (value != null && Remembered.decode(value).outcome() instanceof Outcome.Ended end) {
+        Remembered own = Remembered.find(node.layers(), table, Remembered.keyOfUpload(table.hash(), id));
+        if (own != null && own.outcome() instanceof Outcome.Ended end) {
             return end;
         }
         throw notFound();

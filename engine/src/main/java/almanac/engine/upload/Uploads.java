@@ -10,6 +10,7 @@ import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
@@ -40,6 +41,8 @@ public final class Uploads {
     private record Replace(String kind, UploadOptions options) {}
 
     private record Restore(long version, long undo, UploadOptions options) {}
+
+    private record Undo(long undone) {}
 
     private final Node node;
     private final UploadLog log;
@@ -80,18 +83,34 @@ public final class Uploads {
     /** Commits the rows and columns of an earlier version as a new one. */
     public UploadResult restore(
             TableName table, Caller caller, long version, @Nullable Long base, @Nullable Boolean refuse) {
-        return restore(table, caller, new Restore(version, 0, UploadOptions.ofRestore(base, refuse)));
+        Restore restore = new Restore(version, 0, UploadOptions.ofRestore(base, refuse));
+        return restore(table, Request.of(caller, restore), restore);
     }
 
     /** Restores the version before an upload, and rebases the edits since. Those made during it are in that version. */
     public UploadResult undo(TableName table, Caller caller, long upload) {
+        Request request = Request.of(caller, new Undo(upload));
+        Restore restore;
+        try {
+            restore = undoing(table, upload);
+        } catch (AlmanacException e) {
+            // The upload may be forgotten before this key is, or be committed before a retry comes.
+            Outcome earlier = new KeyedWrites(node, log.writes()::send).once(table, request, _ -> {
+                throw e;
+            });
+            return ((Outcome.Ended) earlier).orThrow();
+        }
+        return restore(table, request, restore);
+    }
+
+    private Restore undoing(TableName table, long upload) {
         UploadStatus status = log.status(table, upload);
         if (status.state() != Upload.State.COMMITTED) {
             throw ErrorCode.CONFLICT.because("Only a committed upload can be undone.");
         }
         UploadResult result = requireNonNull(status.end()).orThrow();
         long before = result.created() ? 0 : result.version() - 1;
-        return restore(table, caller, new Restore(before, upload, UploadOptions.ofRestore(result.version(), false)));
+        return new Restore(before, upload, UploadOptions.ofRestore(result.version(), false));
     }
 
     /** A file that broke off as CSV has no digest, and may well be the one that was refused without being parsed. */
@@ -99,8 +118,8 @@ public final class Uploads {
         return digest.isEmpty() ? end.result() != null : !digest.equals(end.digest());
     }
 
-    private UploadResult restore(TableName table, Caller caller, Restore restore) {
-        Upload draft = log.draft(table, Upload.Kind.RESTORE, Request.of(caller, restore), restore.options());
+    private UploadResult restore(TableName table, Request request, Restore restore) {
+        Upload draft = log.draft(table, Upload.Kind.RESTORE, request, restore.options());
         Function<UploadWorkflow, Outcome> work = workflow -> {
             Table current = node.table(table);
             workflow.upload().checkOpening(current, history);

@@ -118,7 +118,8 @@ class FailingBuildersTest {
             PartUploads parts = engine.builder().parts();
             long id = parts.open(TABLE, ask.caller, ask.options()).upload();
             Csv part = ((Intent.Replace) ask.intent).parts().getFirst();
-            parts.putPart(TABLE, id, 1, part.body(scene.outside, 0, false), Encoding.PLAIN);
+            parts.putPart(
+                    TABLE, new Caller("", "part-" + id), id, 1, part.body(scene.outside, 0, false), Encoding.PLAIN);
             parts.commit(TABLE, new Caller("", "commit"), id, 1);
             return id;
         });

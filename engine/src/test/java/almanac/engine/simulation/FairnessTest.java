@@ -149,7 +149,8 @@ class FairnessTest {
             long id = scene.call(engine -> engine.builder().parts().open(TABLE, inParts.caller, inParts.options()))
                     .upload();
             Body part = ((Intent.Replace) inParts.intent).parts().getFirst().body(scene.outside, 0, false);
-            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, Encoding.PLAIN));
+            scene.call(engine ->
+                    engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, part, Encoding.PLAIN));
 
             CompletableFuture<byte[]> silence = new CompletableFuture<>();
             List<CompletableFuture<UploadResult>> flood = all(520, _ -> {
@@ -160,7 +161,9 @@ class FairnessTest {
             assertThat(throttled(flood)).isEqualTo(8);
             assertRefused(
                     ErrorCode.TOO_MANY_REQUESTS,
-                    () -> scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, Encoding.PLAIN)));
+                    () -> scene.call(engine -> engine.builder()
+                            .parts()
+                            .putPart(TABLE, new Caller("", "another"), id, 1, part, Encoding.PLAIN)));
             CompletableFuture<UploadResult> accepted = scene.front.serve(engine -> {
                 engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
                 return engine.builder().parts().awaitResult(TABLE, id);
@@ -196,7 +199,8 @@ class FairnessTest {
             long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
                     .upload();
             Body part = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
-            scene.call(engine -> engine.builder().parts().putPart(TABLE, id, 1, part, Encoding.PLAIN));
+            scene.call(engine ->
+                    engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, part, Encoding.PLAIN));
             Runnable commit = () -> scene.call(engine -> {
                 engine.builder().parts().commit(TABLE, new Caller("", "commit"), id, 1);
                 return engine.builder().parts().awaitResult(TABLE, id);
@@ -218,7 +222,7 @@ class FairnessTest {
     private static void limit(Scene scene, Limit limit, long value) {
         scene.call(engine -> {
             engine.tenants().create(TABLE.tenant());
-            engine.limits().change(TABLE.tenant(), Map.of(limit, value), Set.of());
+            engine.limits().change(TABLE.tenant(), new Caller("", limit + "=" + value), Map.of(limit, value), Set.of());
             return value;
         });
     }

@@ -207,6 +207,7 @@ final class Scene {
             PartUploads parts = engine.builder().parts();
             parts.putPart(
                     TABLE,
+                    new Caller("", "part-" + id),
                     id,
                     1,
                     ((Intent.Replace) ask.intent).parts().getFirst().body(outside, 0, false),

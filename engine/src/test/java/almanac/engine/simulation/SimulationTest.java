@@ -31,6 +31,7 @@ class SimulationTest {
                             "replace ok",
                             "replace conflict",
                             "commit ok",
+                            "late-part ok",
                             "restore ok",
                             "undo ok",
                             "drop ok",

@@ -163,6 +163,7 @@ final class Uploader {
                 engine -> engine.builder().uploads().undo(ask.table(), ask.caller, upload.upload()),
                 reply -> {
                     if (reply.refusal() != ErrorCode.UPLOAD_NOT_FOUND
+                            || (!ask.commits.isEmpty() && work.auditor.isRemembered(ask.binding))
                             || !isOlderThan(endedSince, work.cluster.settings.idempotencyMillis())) {
                         checking(ask).accept(reply);
                     }
@@ -231,30 +232,53 @@ final class Uploader {
             this.id = id;
         }
 
-        /** Sometimes sends other rows first. If that try's outcome is open, it may yet land, so those rows stay. */
+        /**
+         * Sometimes sends other rows first. If that try's outcome is open, it may yet land, so those rows stay. If they
+         * were saved, they come again after their correction, and must change nothing.
+         */
         boolean send(List<Csv> parts, int index) {
-            String what = "part " + ask.caller.token();
             Csv real = parts.get(index);
-            if (dice.chance(0.15) && !real.ragged()) {
-                Csv first = new Csv(
-                        real.header(), real.rows().subList(0, real.rows().size() / 2), false);
-                CompletableFuture<Client.Reply<Long>> reply =
-                        client.once(what, builders, sending(first, index), this::checkPart);
-                if (!life.awaitDone(reply, 3000) || reply.join() == null) {
-                    parts.set(index, first);
-                }
+            if (!dice.chance(0.25) || real.ragged()) {
+                return put("part", sending(real, index, "only")).refusal() == null;
             }
-            return client.untilAnswered(what, builders, sending(parts.get(index), index), this::checkPart)
-                            .refusal()
-                    == null;
+            Csv first =
+                    new Csv(real.header(), real.rows().subList(0, real.rows().size() / 2), false);
+            Function<Engine, Long> mistake = sending(first, index, "first");
+            CompletableFuture<Client.Reply<Long>> tried =
+                    client.once("part " + ask.caller.token(), builders, mistake, this::checkPart);
+            if (!life.awaitDone(tried, 3000) || tried.join() == null) {
+                parts.set(index, first);
+                return put("part", mistake).refusal() == null;
+            }
+            boolean corrected = put("part", sending(real, index, "correction")).refusal() == null;
+            if (tried.join().refusal() != null) {
+                return corrected;
+            }
+            Client.Reply<Long> late = put("late-part", mistake);
+            if (!work.auditor.isRemembered(ask.binding)) {
+                return false;
+            }
+            assertThat(late).as("a late retry of a part of %s", ask).isEqualTo(tried.join());
+            return corrected;
+        }
+
+        private Client.Reply<Long> put(String what, Function<Engine, Long> request) {
+            return client.untilAnswered(what + " " + ask.caller.token(), builders, request, this::checkPart);
+        }
+
+        private Caller caller(String step) {
+            return new Caller(ask.caller.token(), ask.binding.key + "-" + step);
         }
 
         UploadResult commit(int parts) {
-            Caller caller = new Caller(ask.caller.token(), ask.binding.key + "-commit");
+            Caller caller = caller("commit");
             boolean waits = dice.chance(0.8);
             Function<Engine, UploadResult> request = engine -> {
+                if (waits) {
+                    return engine.builder().parts().commitAndWait(ask.table(), caller, id, parts);
+                }
                 engine.builder().parts().commit(ask.table(), caller, id, parts);
-                return waits ? engine.builder().parts().awaitResult(ask.table(), id) : null;
+                return null;
             };
             return client.write("commit " + ask.caller.token(), builders, request, reply -> {
                         if (waits || reply.refusal() != null) {
@@ -269,7 +293,7 @@ final class Uploader {
             client.once(
                     "abort " + ask.caller.token(),
                     builders,
-                    engine -> engine.builder().log().abort(ask.table(), id),
+                    engine -> engine.builder().parts().abort(ask.table(), caller("abort"), id),
                     reply -> {
                         Outcome.Ended ended = reply.value();
                         ended(
@@ -282,10 +306,16 @@ final class Uploader {
                     });
         }
 
-        private Function<Engine, Long> sending(Csv part, int index) {
+        private Function<Engine, Long> sending(Csv part, int index, String which) {
             return engine -> engine.builder()
                     .parts()
-                    .putPart(ask.table(), id, index + 1, body(part, dice.chance(0.05)), Encoding.PLAIN);
+                    .putPart(
+                            ask.table(),
+                            caller(which + index),
+                            id,
+                            index + 1,
+                            body(part, dice.chance(0.05)),
+                            Encoding.PLAIN);
         }
 
         /** A try that comes late finds the upload closed, however it ended. */

@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import static almanac.server.http.Reply.fields;
 
+import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.quota.Limit;
 import almanac.engine.quota.Quotas;
@@ -44,6 +45,7 @@ final class QuotaRoutes {
 
     private CompletableFuture<Reply> change(Exchange exchange) {
         String tenant = exchange.tenant();
+        Caller caller = exchange.caller();
         return exchange.withFields(LIMITS, body -> {
             Map<Limit, Long> set = new EnumMap<>(Limit.class);
             Set<Limit> reset = EnumSet.noneOf(Limit.class);
@@ -58,7 +60,7 @@ final class QuotaRoutes {
             return exchange.run(
                     () -> {
                         engine.tenants().require(tenant);
-                        engine.limits().change(tenant, set, reset);
+                        engine.limits().change(tenant, caller, set, reset);
                         return describe(tenant);
                     },
                     Reply::json);

@@ -106,12 +106,13 @@ final class UploadRoutes {
 
     private CompletableFuture<Reply> putPart(Exchange exchange) {
         TableName table = exchange.table();
+        Caller caller = exchange.caller();
         long upload = id(exchange);
         int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
         Encoding encoding = CsvRequest.encoding(exchange);
         Body body = CsvRequest.body(exchange);
         return exchange.run(
-                () -> builder().parts().putPart(table, upload, part, body, encoding),
+                () -> builder().parts().putPart(table, caller, upload, part, body, encoding),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
     }
 
@@ -127,7 +128,7 @@ final class UploadRoutes {
                 return upload;
             };
             return wait
-                    ? result(exchange, () -> builder().parts().awaitResult(table, accept.get()))
+                    ? result(exchange, () -> builder().parts().commitAndWait(table, caller, upload, parts))
                     : exchange.run(accept, _ -> Reply.json(202, Map.of("upload", Ids.text(upload))));
         });
     }
@@ -140,9 +141,10 @@ final class UploadRoutes {
 
     private CompletableFuture<Reply> abort(Exchange exchange) {
         TableName table = exchange.table();
+        Caller caller = exchange.caller();
         long upload = id(exchange);
         return exchange.withoutFields(
-                () -> exchange.run(() -> builder().log().abort(table, upload), UploadReplies::aborted));
+                () -> exchange.run(() -> builder().parts().abort(table, caller, upload), UploadReplies::aborted));
     }
 
     private CompletableFuture<Reply> edits(Exchange exchange) {

@@ -1,0 +1,86 @@
+package almanac.engine.commit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Transaction;
+import almanac.format.Key;
+import almanac.format.Table;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Idempotency keys for what is decided outside the table's committer. A retry must get its first outcome, whatever has
+ * changed since, so no refusal is given and no record is changed without a look at the key.
+ */
+public final class KeyedWrites {
+    private static final int ATTEMPTS = 20;
+
+    private final Node node;
+    private final BiFunction<TableName, Operation, Outcome> committer;
+
+    /** @param committer as {@link Writes#send} */
+    public KeyedWrites(Node node, BiFunction<TableName, Operation, Outcome> committer) {
+        this.node = node;
+        this.committer = committer;
+    }
+
+    /** The outcome that the request has had, or null. A refusal is thrown, as is the reuse of its key. */
+    public @Nullable Outcome earlier(TableName name, Request request) {
+        node.catalog().sync();
+        Table table = node.table(name);
+        Remembered earlier = Remembered.find(node.layers(), table, Key.of(table.hash(), request.key()));
+        return earlier != null && earlier.isFinal() ? unlessRefused(earlier.replayFor(request)) : null;
+    }
+
+    /** Runs a check that comes before the committer's. A retry passes it, since the committer only repeats its outcome. */
+    public void checkUnlessRetried(TableName name, Request request, Runnable check) {
+        try {
+            check.run();
+        } catch (AlmanacException e) {
+            if (earlier(name, request) == null) {
+                throw e;
+            }
+        }
+    }
+
+    /**
+     * Saves the outcome that {@code plan} returns, in one swap with the records that it changes, unless the key has an
+     * outcome. A refusal that it throws is saved too. It plans again if one of its records has changed.
+     *
+     * @return the key's outcome. A refusal is thrown
+     */
+    public Outcome once(TableName name, Request request, Function<Transaction, Outcome> plan) {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            node.catalog().sync();
+            Outcome outcome = committer.apply(name, planned(request, plan));
+            if (!(outcome instanceof Outcome.Fenced)) {
+                return unlessRefused(outcome);
+            }
+        }
+        throw ErrorCode.UNAVAILABLE.because("Other requests keep changing the same thing. Try again.");
+    }
+
+    private static Operation planned(Request request, Function<Transaction, Outcome> plan) {
+        Transaction transaction = new Transaction();
+        try {
+            Outcome outcome = plan.apply(transaction);
+            return new Operation.Settle(request, outcome, transaction.toSwap());
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return new Operation.Settle(request, new Outcome.Refused(e.problem()), new Transaction().toSwap());
+        }
+    }
+
+    private static Outcome unlessRefused(Outcome outcome) {
+        if (outcome instanceof Outcome.Refused(Problem problem)) {
+            throw new AlmanacException(problem);
+        }
+        return outcome;
+    }
+}
