@@ -28,7 +28,7 @@ class ChangingListTest {
 
     @Test
     void newNodeAloneVouchesForNothingThatAnOldWriterMayHaveSaved(@TempDir Path folder) {
-        try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of("store_repair_millis", "600000")).startAll();
+        try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of("store_repair_millis", "60000")).startAll();
                 ReplicatedObjectStore oldWriter = new ReplicatedObjectStore(cluster.config(), StoreCluster.NETWORK)) {
             cluster.resize(2);
             cluster.startAll();
