@@ -51,9 +51,10 @@ public record NodeFolder(Path path) {
             throw new ClusterException(
                     "another process is running in %s (its id is in the file pid); stop it first".formatted(path));
         }
-        Path draft = Files.writeString(
-                path.resolve("pid.new"), ProcessHandle.current().pid() + "\n");
-        Files.move(draft, path.resolve("pid"), StandardCopyOption.ATOMIC_MOVE);
+        // Written over the old one, so that a node can start again on a disk that is full.
+        try (FileChannel pid = FileChannel.open(path.resolve("pid"), CREATE, WRITE)) {
+            pid.truncate(pid.write(UTF_8.encode(ProcessHandle.current().pid() + "\n")));
+        }
         lock.lock(PID_BYTE, 1, false);
         return lock;
     }
