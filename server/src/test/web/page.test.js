@@ -162,7 +162,7 @@ describe("the web page", { timeout: 600_000 }, () => {
     await cell("gold").dblclick();
     assert.equal(await page.getByLabel("tier of web-1").isEditable(), false);
     assert.equal(await page.getByRole("button", { name: /Add row|Delete/ }).count(), 0);
-    assert.deepEqual(await page.locator(".tabs a").allTextContents(), ["Rows", "History"]);
+    assert.deepEqual(await page.locator(".tabs a").allTextContents(), ["Rows", "History", "Edits"]);
   });
 
   it("lets the admin see the cluster, and make a tenant and an empty table", async () => {
@@ -280,7 +280,7 @@ describe("the web page", { timeout: 600_000 }, () => {
     assert.deepEqual(await page.locator(".tile").allTextContents(), [
       "3 in the file",
       "1 added",
-      "1 changed",
+      "0 changed",
       "1 removed",
     ]);
     assert.deepEqual(await storedRows(), rowsBefore);
@@ -288,8 +288,8 @@ describe("the web page", { timeout: 600_000 }, () => {
     await button(`Replace ${name}`).click();
     await see("Uploaded 3 rows as version 4");
     await page.getByRole("row", { name: "kept web-1 core fixed" }).waitFor();
-    await page.getByRole("row", { name: "overwritten web-2 by hand edge silver" }).waitFor();
-    assert.deepEqual(await storedRows(), ["web-1,core,fixed", "web-2,edge,silver", "web-4,new,gold"]);
+    await page.getByRole("row", { name: "clash web-2 by hand silver" }).waitFor();
+    assert.deepEqual(await storedRows(), ["web-1,core,fixed", "web-2,by hand,silver", "web-4,new,gold"]);
 
     await tab("History");
     await button("Undo version 4").click();
@@ -301,6 +301,109 @@ describe("the web page", { timeout: 600_000 }, () => {
     await button("Restore").click();
     await see("Restored version 1, as version 6");
     assert.deepEqual(await storedRows(), HOSTS.split("\n").slice(1, -1));
+  });
+
+  it("says that edits clashed and were kept, and takes the file's values when asked to", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await colleagueSets("web-2", { team: "by hand" });
+    await dropFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await see("1 edited row clashes with this file. The edit will be kept.");
+    await button(`Replace ${name}`).click();
+    await see("1 edited row clashed with this file. The edit was kept.");
+    assert.equal((await storedRows())[0], "web-1,core,fixed");
+    await button("Take the file's values").click();
+    await see("The file's value will be taken.");
+    await button(`Replace ${name}`).click();
+    await see("The file's value was taken.");
+    assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,by hand,silver", "web-3,search,bronze"]);
+  });
+
+  it("marks edited cells, lists edits and clashes with both values, and clears one or all", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await colleagueSets("web-2", { team: "by hand" });
+    await cluster.call("DELETE", `${table}/rows/web-3`);
+    await cluster.call("PUT", `${table}/rows/web-4`, { team: "new", tier: "gold" });
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("gold", "tin"));
+    await page.locator("td.clash", { hasText: "fixed" }).waitFor();
+    assert.deepEqual(await page.locator("td.edited").allTextContents(), ["fixed", "by hand", "new", "gold"]);
+
+    await tab("Edits");
+    await page.getByRole("row", { name: "stands web-2 team by hand core" }).waitFor();
+    await page.getByRole("row", { name: "stands web-3 whole row deleted search, bronze" }).waitFor();
+    await page.getByLabel("Only clashes").check();
+    await button("Clear all clashes").waitFor();
+    await page.getByRole("row", { name: "clash web-1 tier fixed tin" }).waitFor();
+    assert.equal(await page.locator("main tbody").count(), 1);
+    await button("Clear web-1").click();
+    await button("Clear").click();
+    await see("No clashes");
+
+    await tab("Edits");
+    await button("Clear web-2").click();
+    await colleagueSets("web-2", { tier: "unseen" });
+    await button("Clear").click();
+    await see("Someone has edited this row since");
+    await button("Cancel").click();
+    await see("unseen");
+    await button("Clear all").click();
+    await colleagueSets("web-2", { tier: "later" });
+    await button("Clear them").click();
+    await see("Cleared 2 rows");
+    assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,by hand,later", "web-3,search,bronze"]);
+  });
+
+  it("checks the number of rows, and renames a column with its edits", async () => {
+    const rows = Array.from({ length: 100 }, (_, index) => `k${index},v\n`).join("");
+    await openTable(`key,old\n${rows}`);
+    await colleagueSets("k1", { old: "fixed" });
+    await dropFile("few.csv", "key,new\nk1,v\n");
+    await button("Say which column was renamed").click();
+    await page.getByLabel("Column in the table").selectOption("old");
+    await page.getByLabel("Its name in the file").fill("new");
+    await page.getByLabel("Expected rows").fill("2");
+    await button("Preview changes").click();
+    await see("expect_rows is 2");
+    await page.getByLabel("Expected rows").fill("1");
+    await button("Preview changes").click();
+    await button("The file is whole").click();
+    await button(`Replace ${name}`).click();
+    await see("Uploaded 1 row");
+    assert.deepEqual((await cluster.call("GET", `${table}/rows`)).rows, [{ key: "k1", new: "fixed" }]);
+  });
+
+  it("saves the settings for clashes, which uploads then follow", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await tab("Settings");
+    await page.getByLabel("When an edit and a file clash").selectOption("refuse");
+    await page.getByLabel("Hours until an edit settles").fill("0.5");
+    await page.getByLabel("Allow files with far fewer rows").check();
+    await button("Save").click();
+    await see("Settings saved");
+    const { settings } = await cluster.call("GET", table);
+    assert.deepEqual([settings.on_clash, settings.settle_hours, settings.allow_shrink], ["refuse", 0.5, true]);
+    await dropFile("nightly.csv", HOSTS.replace("gold", "tin"));
+    await button("Keep the edits").click();
+    await see("The edit will be kept.");
+  });
+
+  it("reads a feed with comments, padding and no header, and shows the new table's key and columns", async () => {
+    await visit("#/", writeToken);
+    await button("New table").waitFor();
+    await dropFile(`${name}.csv`, '# Blocked\n192.0.2.1, "spam"\n192.0.2.2, "scan"\n');
+    await button("Continue").click();
+    await button("Leave out lines that start with #").click();
+    await button("Name the columns").click();
+    await press(..."ip,why");
+    await button("Preview changes").click();
+    await button("Remove the spaces").click();
+    await see("The new table's key is ip. Its columns are ip, why.");
+    await button(`Create ${name}`).click();
+    await see("Uploaded 2 rows");
+    await see("The new table's key is ip.");
+    assert.deepEqual(await storedRows(), ["192.0.2.1,spam", "192.0.2.2,scan"]);
   });
 
   it("offers an export's version as the base, and rebases later edits when asked to", async () => {

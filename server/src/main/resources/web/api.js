@@ -77,7 +77,9 @@ export function idempotencyKey() {
  * @param {Call} call
  */
 export async function request(method, path, { query = {}, body, headers, signal } = {}) {
-  const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null && value !== "");
+  const given = Object.entries(query)
+    .flatMap(([name, values]) => [values].flat().map((value) => [name, value]))
+    .filter(([, value]) => value !== undefined && value !== null && value !== "");
   const search = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`).join("&");
   const response = await answered(
     fetch(search ? `${path}?${search}` : path, {

@@ -31,7 +31,7 @@ export function acceptDrops(take, invitation, signal) {
  * @param {File} file
  */
 export function exportedVersion(file) {
-  return /\.v(\d+)(?: ?\(\d+\))?\.csv(?:\.gz)?$/i.exec(file.name)?.[1];
+  return /\.v(\d+)(?: ?\(\d+\))?\.csv(?:\.gz|\.zst)?$/i.exec(file.name)?.[1];
 }
 
 /** @param {Blob} file */
@@ -39,6 +39,7 @@ export async function kindOf(file) {
   const start = [...new Uint8Array(await file.slice(0, 4).arrayBuffer())];
   const startsWith = (/** @type {number[]} */ ...magic) => magic.every((byte, index) => start[index] === byte);
   if (startsWith(0x1f, 0x8b)) return "gzip";
+  if (startsWith(0x28, 0xb5, 0x2f, 0xfd) || startsWith(0x50, 0x2a, 0x4d, 0x18)) return "zstd";
   if (startsWith(0x50, 0x4b, 3, 4) || startsWith(0xd0, 0xcf, 0x11, 0xe0)) return "workbook";
   return startsWith(0xff, 0xfe) || startsWith(0xfe, 0xff) ? "wide text" : "text";
 }

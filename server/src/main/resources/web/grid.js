@@ -39,6 +39,8 @@ export class Grid {
   #column = 0;
   /** @type {Set<{key: string, column: string, value: string}>} typed, but not yet saved */
   #unsaved = new Set();
+  /** @type {Map<string, EditMark>} by key */
+  #marks = new Map();
 
   /**
    * @param {GridActions} actions
@@ -72,9 +74,33 @@ export class Grid {
     if (rebuilt) fill(this.#body, ...screen.rows.map((_, index) => this.#emptyLine(index)));
     this.#drawCells(!rebuilt);
     if (!rebuilt) return;
+    this.#drawMarks();
     const stayed = screen.rows.findIndex((row) => row[screen.key] === selectedKey);
     this.#select(stayed >= 0 ? stayed : this.#row, this.#column);
     if (hadFocus) this.#cell()?.focus({ preventScroll: true });
+  }
+
+  /** @param {Map<string, EditMark>} marks */
+  mark(marks) {
+    this.#marks = marks;
+    this.#drawMarks();
+  }
+
+  #drawMarks() {
+    const { key, columns, rows } = this.#screen;
+    rows.forEach((row, index) => {
+      const mark = this.#marks.get(row[key]);
+      columns.forEach((column, position) => {
+        const cell = this.#body.rows[index].cells[position];
+        const held = mark?.columns.length ? mark.columns.includes(column) : Boolean(mark) && column === key;
+        const clash = held && Boolean(mark?.clash);
+        const meaning = clash ? "Edited. An edit of this row clashes with the last file" : "Edited. Uploads keep it";
+        cell.classList.toggle("edited", held);
+        cell.classList.toggle("clash", clash);
+        if (held) cell.title = meaning;
+        else cell.removeAttribute("title");
+      });
+    });
   }
 
   /** @param {string} [key] by default, the first row */

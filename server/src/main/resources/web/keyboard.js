@@ -15,7 +15,7 @@ const SHORTCUTS = [
   ["Ctrl+Z", "Undo the edit just saved"],
   ["Esc", "Discard the edit, or leave the grid for the keys below"],
   ["n", "Add a row"],
-  ["1 2 3 4", "Rows, History, Upload, Settings"],
+  ["1 2 3 4 5", "Rows, History, Edits, Upload, Settings"],
   ["e", "Export"],
   ["t", "All tables"],
 ];

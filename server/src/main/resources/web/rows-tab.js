@@ -6,6 +6,7 @@ import { button, element, emptyState, errorNote, fill, form, messageOf } from ".
 import { draftRow } from "./draft-row.js";
 import { brief } from "./format.js";
 import { Grid } from "./grid.js";
+import { marksOf } from "./held-edits.js";
 import { addRow, deleteRow, saveCell } from "./row-edits.js";
 import { RowPages } from "./row-pages.js";
 import { guardAgainstLeaving, mayWrite } from "./session.js";
@@ -32,6 +33,9 @@ class RowsTab {
   #writes = inTurn();
   /** @type {import("./row-pages.js").Screen | null} */
   #screen = null;
+  /** @type {import("./row-pages.js").Screen | null} the one whose edited cells are marked */
+  #marked = null;
+  #marking = false;
 
   #grid = new Grid(
     {
@@ -70,6 +74,23 @@ class RowsTab {
   catchUp() {
     const behind = !this.#screen || this.#screen.version < this.#table.version || this.#problem.hasChildNodes();
     if (this.#waitingLoads === 0 && (behind || !this.#table.description)) this.#load();
+    else this.#markEdits();
+  }
+
+  /** A builder knows the edits, and the rows don't wait for it. After a failure, the next refresh tries again. */
+  async #markEdits() {
+    const screen = this.#screen;
+    if (!screen || screen === this.#marked || this.#marking) return;
+    this.#marking = true;
+    const marks = await marksOf(
+      this.#table,
+      screen.rows.map((row) => row[screen.key]),
+    ).catch(() => null);
+    this.#marking = false;
+    if (!marks) return;
+    this.#marked = screen;
+    this.#grid.mark(marks);
+    this.#markEdits();
   }
 
   /** @param {() => void} [change] what to do to the pages first */
@@ -100,6 +121,7 @@ class RowsTab {
     if (this.#notice.textContent !== (notice?.textContent ?? "")) fill(this.#notice, notice);
     if (!screen) return;
     this.#grid.show(screen);
+    this.#markEdits();
     this.#find.placeholder = screen.order ? "Find in any column" : `Find by exact ${screen.key}`;
     this.#caption.textContent = screen.caption;
     this.#previous.disabled = this.#pages.index === 0;

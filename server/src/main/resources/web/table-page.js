@@ -2,6 +2,7 @@
 
 import { copiesView } from "./copies.js";
 import { button, element, errorNote, fill, messageOf } from "./dom.js";
+import { editsTab } from "./edits-tab.js";
 import { offerExport } from "./export.js";
 import { acceptDrops } from "./files.js";
 import { count } from "./format.js";
@@ -56,13 +57,15 @@ export async function tablePage(tenant, name, wantedTab, signal) {
   poll(() => table.refresh(), REFRESH_MILLIS, signal);
   if (mayWrite()) acceptDrops((file) => startUpload(table, file), `Drop to upload into ${name}`, signal);
 
+  const onlyClashes = wantedTab === "clashes";
   /** @type {Record<string, () => HTMLElement>} */
   const tabs = {
     Rows: () => rowsTab(table, signal),
     History: () => historyTab(table, signal),
+    Edits: () => editsTab(table, onlyClashes, signal),
     ...(mayWrite() && { Upload: () => upload.view, Settings: () => settingsTab(table) }),
   };
-  const current = Object.keys(tabs).find((tab) => tab.toLowerCase() === wantedTab) ?? "Rows";
+  const current = Object.keys(tabs).find((tab) => tab.toLowerCase() === (onlyClashes ? "edits" : wantedTab)) ?? "Rows";
   const links = Object.keys(tabs).map((tab, index) => {
     const ariaCurrent = tab === current ? "page" : null;
     return element("a", { href: table.link(tab.toLowerCase()), ariaCurrent, ariaKeyShortcuts: `${index + 1}` }, tab);

@@ -1,7 +1,7 @@
 // The shapes of the API's replies, for the type check. The browser never loads this file.
 
 type Row = Record<string, string>;
-type Query = Record<string, string | number | boolean | null | undefined>;
+type Query = Record<string, string | string[] | number | boolean | null | undefined>;
 type Content = Node | string | false | null | undefined;
 
 interface Problem {
@@ -23,7 +23,7 @@ interface Description {
   rows: number;
   oldest_version: number;
   copies: { node: string; version: number | null }[];
-  settings: { copies: number; overwrite_edits: boolean };
+  settings: { copies: number; overwrite_edits: boolean; on_clash: string; settle_hours: number; allow_shrink: boolean };
 }
 
 interface RowPage {
@@ -61,6 +61,21 @@ interface UploadResult {
   rebased_edits: number;
   kept_edits: number;
   overwritten_edits: number;
+  clashes: number;
+  key: string;
+  columns: string[];
+}
+
+interface EditMark {
+  key: string;
+  columns: string[];
+  clash: boolean;
+  version: number;
+}
+
+interface HeldEdit extends EditMark {
+  row: Row | null;
+  file_row: Row | null;
 }
 
 interface Preview extends UploadResult {

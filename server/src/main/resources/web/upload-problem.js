@@ -14,8 +14,35 @@ const REMEDIES = [
   ["on_conflict", "rebase", "Keep those edits on top"],
   ["charset", "windows-1252", "Read as Windows-1252"],
   ["charset", "utf-16le", "Read as UTF-16"],
+  ["allow_shrink", "true", "The file is whole"],
+  ["on_clash", "edit", "Keep the edits"],
+  ["on_clash", "file", "Take the file's values"],
+  ["trim", "true", "Remove the spaces"],
+  ["trim", "false", "Keep the spaces"],
+  ["escape", "backslash", "Read backslashes as escapes"],
+  ["quote", "none", "Read quotes as plain text"],
+  ["report_lines", "skip", "Leave such lines out"],
+  ["report_lines", "keep", "Keep it as a row"],
+];
+/** Options whose value only the user knows. */
+const QUESTIONS = [
+  ["columns", "Name the columns"],
+  ["rename", "Say which column was renamed"],
 ];
 const SEPARATORS = { comma: ",", semicolon: ";", tab: "\t", bar: "|" };
+
+/**
+ * The options for which the message gives a value of its own.
+ * @param {string} message
+ */
+function spelledRemedies(message) {
+  const comments = [...message.matchAll(/pass comment=(#|\/\/|--|[;!%])/g)];
+  const skips = [...message.matchAll(/pass skip_lines=(\d+)/g)];
+  return [
+    ...comments.map(([, mark]) => ["comment", mark, `Leave out lines that start with ${mark}`]),
+    ...skips.map(([, lines]) => ["skip_lines", lines, `Line ${number(Number(lines) + 1)} is the header`]),
+  ];
+}
 
 /**
  * The separators worth trying. If the header has just one, detection has already tried it.
@@ -36,21 +63,27 @@ async function separatorRemedies(file, options) {
  * @param {File} file
  * @param {Query} options those that were used
  * @param {(option: string, value: string) => unknown} retryWith
+ * @param {(option: string) => unknown} ask
  */
-export async function uploadProblem(error, file, options, retryWith) {
+export async function uploadProblem(error, file, options, retryWith, ask) {
   if (error instanceof DOMException) {
     const message = "The file has changed or moved since you chose it. Choose it again.";
     return element("p", { className: "note bad", role: "alert" }, message);
   }
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
   const message = messageOf(error);
-  const remedies = [...REMEDIES, ...(await separatorRemedies(file, options))].filter(
+  const remedies = [...spelledRemedies(message), ...REMEDIES, ...(await separatorRemedies(file, options))].filter(
     ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
   );
   if (options.base && ["conflict", "invalid_base", "version_expired"].includes(code)) {
     remedies.push(["base", "", "Upload without a base"]);
   }
-  const buttons = remedies.map(([option, value, label]) => button(label, () => retryWith(option, value)));
+  const buttons = [
+    ...QUESTIONS.filter(([option]) => message.includes(`with ${option}=`)).map(([option, label]) =>
+      button(label, () => ask(option)),
+    ),
+    ...remedies.map(([option, value, label]) => button(label, () => retryWith(option, value))),
+  ];
   const excerpt = line && (await lineOf(file, line).catch(() => undefined));
   return element(
     "div",

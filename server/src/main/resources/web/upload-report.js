@@ -3,25 +3,74 @@
 import { read } from "./api.js";
 import { changesTable } from "./changes.js";
 import { badge, button, element, errorNote, fill, tile } from "./dom.js";
-import { count, number } from "./format.js";
+import { brief, count, number } from "./format.js";
 
 const EDITS_PER_PAGE = 100;
 
-/** @type {Record<string, {tone: "info" | "good" | "bad", meaning: string}>} */
+/** @type {Record<string, {tone: "info" | "good" | "warn" | "bad", meaning: string}>} */
 const FATES = {
   rebased: { tone: "info", meaning: "edited after the base, so put on top of the file" },
   kept: { tone: "good", meaning: "edited earlier, and left as edited although the file differs" },
+  clash: { tone: "warn", meaning: "edited earlier, where the file has changed too" },
   overwritten: { tone: "bad", meaning: "edited earlier, and changed by the file" },
 };
 
 /** @param {UploadResult} result */
-function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten }) {
-  const items = Object.entries({ rebased, kept, overwritten })
+function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritten_edits: overwritten, clashes: clash }) {
+  const items = Object.entries({ rebased, kept, clash, overwritten })
     .filter(([, rows]) => rows > 0)
     .map(([fate, rows]) =>
-      element("li", {}, badge(`${number(rows)} ${fate}`, FATES[fate].tone), ` ${FATES[fate].meaning}`),
+      element(
+        "li",
+        {},
+        badge(`${number(rows)} ${fate === "clash" ? "clashed" : fate}`, FATES[fate].tone),
+        ` ${FATES[fate].meaning}`,
+      ),
     );
   return items.length > 0 && element("ul", { className: "fates", ariaLabel: "Edited rows" }, ...items);
+}
+
+/**
+ * How the file's top was read, which for a new table nothing else has checked.
+ * @param {UploadResult} result
+ */
+export function shapeNote({ created, key, columns }) {
+  if (!created) return null;
+  const names = columns.flatMap((column, index) => [index > 0 && ", ", element("strong", {}, brief(column))]);
+  return element(
+    "p",
+    "note",
+    "The new table's key is ",
+    element("strong", {}, brief(key)),
+    ". Its columns are ",
+    ...names,
+    ".",
+  );
+}
+
+/**
+ * @param {UploadResult & {dry_run?: boolean}} result
+ * @param {Query} options
+ * @param {...Content} actions offered if the edits are kept
+ */
+export function clashNote({ clashes, dry_run: isPreview }, options, ...actions) {
+  if (clashes === 0) return null;
+  const kept = options.on_clash !== "file";
+  const one = clashes === 1;
+  const subject = kept ? `The ${one ? "edit" : "edits"}` : `The file's ${one ? "value" : "values"}`;
+  const outcome = `${subject} ${isPreview ? "will be" : one ? "was" : "were"} ${kept ? "kept" : "taken"}.`;
+  const clashed = isPreview ? (one ? "clashes" : "clash") : "clashed";
+  return element(
+    "div",
+    "note warn stack",
+    element("h2", {}, `${count(clashes, "edited row")} ${clashed} with this file. ${outcome}`),
+    element(
+      "p",
+      {},
+      `The file changes what someone had edited by hand${kept ? ", and may be the older of the two" : ""}.`,
+    ),
+    kept && element("div", "actions", ...actions),
+  );
 }
 
 /**

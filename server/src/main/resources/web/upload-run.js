@@ -33,7 +33,7 @@ export async function runUpload(table, file, options, onProgress, signal) {
     ...authorization(),
     ...idempotencyKey(),
     "Content-Type": "text/csv",
-    ...(kind === "gzip" && { "Content-Encoding": "gzip" }),
+    ...((kind === "gzip" || kind === "zstd") && { "Content-Encoding": kind }),
   };
   try {
     await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal));

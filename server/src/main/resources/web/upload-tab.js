@@ -7,7 +7,7 @@ import { undoUpload } from "./restore.js";
 import { guardAgainstLeaving } from "./session.js";
 import { UploadOptions } from "./upload-options.js";
 import { uploadProblem } from "./upload-problem.js";
-import { editsReport, previewReport } from "./upload-report.js";
+import { clashNote, editsReport, previewReport, shapeNote } from "./upload-report.js";
 import { runUpload } from "./upload-run.js";
 
 /** A preview sends the whole file, so above this size it waits to be asked for. */
@@ -19,7 +19,7 @@ export class UploadTab {
   view = element("div", "upload-tab");
   /** @type {FileUpload | null} */
   #upload = null;
-  #picker = element("input", { type: "file", accept: ".csv,.tsv,.txt,.gz", hidden: true });
+  #picker = element("input", { type: "file", accept: ".csv,.tsv,.txt,.gz,.zst", hidden: true });
 
   /** @param {Table} table */
   constructor(table) {
@@ -129,6 +129,12 @@ class FileUpload {
       this.#stage,
       element("div", "heading", element("h2", {}, "What will change"), actions),
       this.#outdated,
+      shapeNote(preview),
+      clashNote(
+        preview,
+        options,
+        button("Take the file's values instead", () => this.#takeFilesValues()),
+      ),
       ...previewReport(preview, this.#table.description?.columns),
     );
   }
@@ -147,14 +153,33 @@ class FileUpload {
       this.#options.view.hidden = false;
       this.#offer(element("p", "note", "The upload was undone."));
     });
+    const clashes = clashNote(
+      result,
+      options,
+      element("a", { href: table.link("clashes"), className: "button" }, "See the clashes"),
+      button("Take the file's values", () => this.#takeFilesValues()),
+    );
     const actions = element(
       "div",
       "actions",
       undo,
       element("a", { href: table.link("rows"), className: "button primary" }, "See the rows"),
     );
-    fill(this.#stage, element("div", "heading", element("h2", "done", summary), actions), editsReport(table, result));
+    fill(
+      this.#stage,
+      element("div", "heading", element("h2", "done", summary), actions),
+      shapeNote(result),
+      clashes,
+      editsReport(table, result),
+    );
     if (!this.view.isConnected) toast(`${table.name}: ${summary}`);
+  }
+
+  /** A clash lasts, so the same file settles it even after it was uploaded. */
+  #takeFilesValues() {
+    this.#options.view.hidden = false;
+    this.#options.set("on_clash", "file");
+    this.start();
   }
 
   /**
@@ -198,7 +223,7 @@ class FileUpload {
       this.#options.set(option, value);
       this.start();
     };
-    const problem = await uploadProblem(error, this.#file, options, retryWith);
+    const problem = await uploadProblem(error, this.#file, options, retryWith, (option) => this.#options.ask(option));
     fill(
       this.#stage,
       problem,

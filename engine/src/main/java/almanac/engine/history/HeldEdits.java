@@ -1,5 +1,7 @@
 package almanac.engine.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.port.ObjectStore.Lane;
@@ -57,6 +59,24 @@ final class HeldEdits {
                 return new Page<>(items, Page.cursor(table.version(), nextHash));
             }
         }
+    }
+
+    List<Reads.EditMark> marks(List<String> texts) {
+        List<Key> keys = texts.stream()
+                .distinct()
+                .map(text -> Key.of(table.hash(), text.getBytes(UTF_8)))
+                .toList();
+        List<Reads.EditMark> marks = new ArrayList<>();
+        for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
+            List<Key> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+            Map<Key, Value> edited =
+                    node.layers().find(Run.layers(table.snapshot().edits()), some, Lane.PROMPT);
+            for (Reads.HeldEdit edit :
+                    describe(some.stream().filter(edited::containsKey).toList())) {
+                marks.add(new Reads.EditMark(edit.key(), edit.columns(), edit.clash(), edit.version()));
+            }
+        }
+        return marks;
     }
 
     private boolean advance(MergeCursor at) {

@@ -159,6 +159,15 @@ public final class Reads {
         return History.unlessExpired(() -> new HeldEdits(node, table, onlyClashes).page(place[1], limit));
     }
 
+    /** Which places of a row are held, without their values. */
+    public record EditMark(String key, List<String> columns, boolean clash, long version) {}
+
+    /** For those of the keys that have edits, in the latest version. */
+    public List<EditMark> editMarks(TableName name, List<String> keys) {
+        Table table = history.existing(name);
+        return History.unlessExpired(() -> new HeldEdits(node, table, false).marks(keys));
+    }
+
     /** The version and the hash at which a page starts. */
     private static long[] placeOf(@Nullable String cursor) {
         return cursor == null ? new long[2] : Page.numbers(cursor, 2);

@@ -28,9 +28,7 @@ public final class CsvExport {
         List<String> names = schema.columns();
         Slice line = line(names, COMMA[0]);
         Encoder out = new Encoder().raw(line.array(), 0, line.length()).raw(LINE_BREAK, 0, 1);
-        if (names.size() == 1
-                && Separators.USUAL.chars().anyMatch(usual -> Sample.looksLikeHeader(names.getFirst(), (char) usual))) {
-            // Sets it apart from a file of several columns whose whole lines were quoted.
+        if (leavesBlankLineBelow(names)) {
             out.raw(LINE_BREAK, 0, 1);
         }
         return out.toBytes();
@@ -65,6 +63,12 @@ public final class CsvExport {
             cell(out, name.getBytes(UTF_8), name.indexOf(separator) >= 0 || misleads(names, column));
         }
         return Slice.of(out.toBytes());
+    }
+
+    /** That sets one column with such a name apart from several whose whole lines were quoted. */
+    static boolean leavesBlankLineBelow(List<String> names) {
+        return names.size() == 1
+                && Separators.USUAL.chars().anyMatch(usual -> Sample.looksLikeHeader(names.getFirst(), (char) usual));
     }
 
     static boolean quotesAll(List<String> names) {

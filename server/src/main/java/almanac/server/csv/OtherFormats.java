@@ -77,7 +77,7 @@ public final class OtherFormats {
 
     /** Whether a file that starts with this name, unquoted, might be taken for one of them. */
     static boolean mayStartWith(String name) {
-        return name.startsWith("<")
+        return find(TEXT, name + "\n<a").isPresent()
                 || name.matches("(?s)[\\[{]\\s*([\\[\\]{}].*)?")
                 || find(BINARY, name + "\n").isPresent();
     }

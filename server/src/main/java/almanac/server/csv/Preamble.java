@@ -90,6 +90,10 @@ final class Preamble {
         if (gap == 0 || gap > TITLE_ROWS || gap + 1 == rows.size() || followsBlank(rows, gap + 1)) {
             return;
         }
+        List<Cell> top = rows.getFirst().cells();
+        if (CsvExport.leavesBlankLineBelow(top.stream().map(Cell::text).toList())) {
+            return;
+        }
         TopRow candidate = rows.get(gap);
         boolean onlyWords = rows.getFirst().filled() > 1
                 && candidate.cells().stream()
@@ -97,7 +101,8 @@ final class Preamble {
         boolean longTitle = rows.size() > gap + 2
                 && rows.stream()
                         .limit(gap)
-                        .allMatch(row -> row.cells().getFirst().kind() == null);
+                        .allMatch(row -> row.cells().size() == top.size()
+                                && row.cells().getFirst().kind() == null);
         if (gap == 1 ? onlyWords || standsAboveValues(rows, gap) : longTitle && standsAboveValues(rows, gap)) {
             throw candidate.fault("this row, below a blank one, looks like the header. If what is above it is a title,"
                     + " pass skip_lines=" + (candidate.line() - 1) + ". If line "

@@ -167,14 +167,12 @@ final class Rewriter {
     }
 
     private void add(byte next) {
-        if (cellBytes + 2 > cell.length) {
+        if (cellBytes == cell.length) {
             cell = Arrays.copyOf(cell, 2 * cell.length);
         }
+        // A later quote stays as it is, so that spaces before it are still noticed.
+        cellNeedsQuotes |= (next == '"' && cellBytes == 0) || endsCell[next & 0xff];
         cell[cellBytes++] = next;
-        if (next == '"') {
-            cell[cellBytes++] = next;
-        }
-        cellNeedsQuotes |= next == '"' || endsCell[next & 0xff];
     }
 
     private void endCell(byte end) {
@@ -203,9 +201,13 @@ final class Rewriter {
         if (cellNeedsQuotes) {
             write((byte) '"');
         }
-        makeRoom(cellBytes);
-        System.arraycopy(cell, 0, out, outBytes, cellBytes);
-        outBytes += cellBytes;
+        makeRoom(2 * cellBytes);
+        for (int at = 0; at < cellBytes; at++) {
+            out[outBytes++] = cell[at];
+            if (cellNeedsQuotes && cell[at] == '"') {
+                out[outBytes++] = '"';
+            }
+        }
         cellBytes = 0;
         cellNeedsQuotes = false;
     }

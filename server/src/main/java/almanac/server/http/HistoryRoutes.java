@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits, changes, pages of rows and exports. They read the store, so a builder answers and copies are spared. */
 final class HistoryRoutes {
     private static final long MAX_POLL_MILLIS = 30_000;
+    private static final int MAX_MARKED_KEYS = 100;
     private static final String EXPORT = "/export";
 
     private final Engine engine;
@@ -37,6 +38,8 @@ final class HistoryRoutes {
                 read("/changes", this::changes).taking(Route.PAGING).taking("after", "wait_ms"),
                 read("/rows", this::rows).taking(Route.PAGING),
                 read("/edits", this::heldEdits).taking(Route.PAGING).taking("clashes"),
+                Route.of(HttpMethod.POST, Route.TABLE + "/edits/lookup", Route.Guard.READ, this::editMarks)
+                        .atBuilder(),
                 read(EXPORT, this::export).taking("version", "spreadsheet"));
     }
 
@@ -100,6 +103,19 @@ final class HistoryRoutes {
         return exchange.run(
                 () -> engine.reads().heldEdits(table, onlyClashes, cursor, limit),
                 page -> Reply.page("edits", page, HistoryRoutes::heldEdit));
+    }
+
+    private CompletableFuture<Reply> editMarks(Exchange exchange) {
+        TableName table = exchange.table();
+        return exchange.withFields(List.of("keys"), body -> {
+            List<String> keys = body.texts("keys");
+            if (keys.size() > MAX_MARKED_KEYS) {
+                throw ErrorCode.TOO_LARGE.because(
+                        "Edits are looked up for at most " + MAX_MARKED_KEYS + " keys at once. Split the request.");
+            }
+            return exchange.run(
+                    () -> engine.reads().editMarks(table, keys), marks -> Reply.json(fields("edits", marks)));
+        });
     }
 
     private static Map<String, Object> heldEdit(Reads.HeldEdit edit) {

@@ -1,0 +1,161 @@
+// The Edits tab: the edits that stand against the last file, with both values, and clearing them.
+
+import { hasCode } from "./api.js";
+import { changesTable } from "./changes.js";
+import { confirm, toast } from "./dialogs.js";
+import { badge, button, element, emptyState, errorNote, fill } from "./dom.js";
+import { brief, cellOf, count } from "./format.js";
+import { clearAll, clearOne, listEdits } from "./held-edits.js";
+import { mayWrite } from "./session.js";
+
+const EDITS_PER_PAGE = 50;
+
+/** @typedef {import("./table.js").Table} Table */
+
+/**
+ * Newer versions are offered, not shown, since a list that moved under the pointer could clear the wrong row.
+ * @param {Table} table
+ * @param {boolean} onlyClashes
+ * @param {AbortSignal} signal
+ */
+export function editsTab(table, onlyClashes, signal) {
+  const list = element("div", { className: "history", tabIndex: -1 }, element("p", "muted", "Loading…"));
+  /** @type {(string | null)[]} those of the pages so far, then that of the next */
+  let cursors = [null];
+  let seenVersion = Infinity;
+
+  const load = async (/** @type {number} */ index) => {
+    previous.disabled = next.disabled = all.disabled = true;
+    try {
+      if (index === 0) seenVersion = table.version;
+      const page = await listEdits(table, onlyClashes, cursors[index], EDITS_PER_PAGE);
+      cursors = [...cursors.slice(0, index + 1), page.next_cursor];
+      fill(list, page.edits.length > 0 ? editsTable(table, page.edits, askToClear) : noEdits(onlyClashes));
+      previous.disabled = index === 0;
+      next.disabled = !page.next_cursor;
+      all.disabled = page.edits.length === 0;
+    } catch (error) {
+      fill(list, hasCode(error, "table_not_found") ? emptyState("There is no such table") : errorNote(error));
+    }
+    announce();
+    if (document.activeElement === document.body) list.focus();
+  };
+
+  const askToClear = async (/** @type {HeldEdit} */ edit) => {
+    const action = () => clearOne(table, edit);
+    const question = { title: "Clear this row's edits?", accept: "Clear", danger: true, action };
+    const effect = edit.file_row ? "It follows the last file again." : "The last file lacks it, so it is removed.";
+    const change = { key: edit.key, before: edit.row, after: edit.file_row };
+    if (await confirm(question, element("p", {}, effect), changesTable([change]))) toast(`Cleared ${brief(edit.key)}`);
+    await table.refresh();
+    await load(0);
+  };
+
+  const askToClearAll = async () => {
+    const action = async () => toast(`Cleared ${count(await clearAll(table, onlyClashes, seenVersion), "row")}`);
+    const title = onlyClashes ? "Clear every row that has a clash?" : "Clear all edits?";
+    const effect =
+      "All edits of those rows end, on every page of this list, and the rows follow the last file again. " +
+      `Rows that it lacks are removed. To get the edits back, restore version ${seenVersion} in the history.`;
+    await confirm({ title, accept: "Clear them", danger: true, action }, element("p", {}, effect));
+    await table.refresh();
+    await load(0);
+  };
+
+  const previous = button("‹", () => load(cursors.length - 3), { ariaLabel: "Previous page", ariaKeyShortcuts: "[" });
+  const next = button("›", () => load(cursors.length - 1), { ariaLabel: "Next page", ariaKeyShortcuts: "]" });
+  const all = button(onlyClashes ? "Clear all clashes" : "Clear all", askToClearAll, { hidden: !mayWrite() });
+  const news = button("Show the latest", () => load(0), { className: "primary" });
+  const announce = () => {
+    news.hidden = table.version <= seenVersion;
+  };
+  table.watch(announce, signal);
+  load(0);
+
+  const filter = element("input", { type: "checkbox", checked: onlyClashes });
+  filter.onchange = () => location.assign(table.link(filter.checked ? "clashes" : "edits"));
+  return element(
+    "div",
+    "stack",
+    element(
+      "div",
+      "toolbar",
+      element("label", "choice", filter, element("span", {}, "Only clashes")),
+      element("div", "actions", news, all, previous, next),
+    ),
+    element(
+      "p",
+      "muted",
+      "Uploads leave these edits in place. A clash is an edit whose value a later file also changed. ",
+      "To keep your value and end the clash, save the edit again.",
+    ),
+    list,
+  );
+}
+
+/** @param {boolean} onlyClashes */
+function noEdits(onlyClashes) {
+  return onlyClashes
+    ? emptyState("No clashes", element("p", {}, "No edit contradicts a change in the last file."))
+    : emptyState("No edits", element("p", {}, "Every row follows the last file."));
+}
+
+/**
+ * @param {Table} table
+ * @param {HeldEdit[]} edits
+ * @param {(edit: HeldEdit) => unknown} clear
+ */
+function editsTable(table, edits, clear) {
+  const headings = ["State", table.description?.key ?? "Key", "Column", "In the table", "In the last file", "Version"];
+  const head = element("tr", {}, ...[...headings, ""].map((heading) => element("th", { scope: "col" }, heading)));
+  const groups = edits.map((edit) => {
+    const places = placesOf(edit, table.description?.key);
+    const spanning = (/** @type {Content} */ content) => element("td", { rowSpan: places.length }, content);
+    const ariaLabel = `Clear ${brief(edit.key)}`;
+    const action = mayWrite() && button("Clear", () => clear(edit), { className: "quiet", ariaLabel });
+    const lines = places.map((place, index) => {
+      const cells = place.map((content) => element("td", {}, content));
+      if (index > 0) return element("tr", {}, ...cells);
+      const key = element("strong", {}, brief(edit.key));
+      return element(
+        "tr",
+        {},
+        spanning(stateOf(edit)),
+        spanning(key),
+        ...cells,
+        spanning(`${edit.version}`),
+        spanning(action),
+      );
+    });
+    return element("tbody", {}, ...lines);
+  });
+  return element("div", "sheet", element("table", {}, element("thead", {}, head), ...groups));
+}
+
+/**
+ * For each place that the edit holds: its name, the table's value and the file's.
+ * @param {HeldEdit} edit
+ * @param {string | undefined} keyColumn
+ * @returns {Content[][]}
+ */
+function placesOf({ row, file_row: fileRow, columns }, keyColumn) {
+  const remark = (/** @type {string} */ text) => element("em", "muted", text);
+  if (!row || columns.length === 0) {
+    const cells = Object.entries(fileRow ?? {}).filter(([column]) => column !== keyColumn);
+    const inFile = brief(cells.map(([, value]) => value).join(", ")) || remark(fileRow ? "present" : "no such row");
+    return [[remark("whole row"), remark(row ? "present" : "deleted"), inFile]];
+  }
+  return columns.map((column) => [
+    column,
+    brief(cellOf(row, column)),
+    fileRow ? brief(cellOf(fileRow, column)) : remark("no such row"),
+  ]);
+}
+
+/** @param {HeldEdit} edit */
+function stateOf({ row, file_row: fileRow, columns, clash }) {
+  if (clash) return badge("clash", "warn");
+  const agrees =
+    row && fileRow ? columns.every((name) => cellOf(row, name) === cellOf(fileRow, name)) : row === fileRow;
+  return agrees ? badge("file agrees", "plain") : badge("stands", "info");
+}

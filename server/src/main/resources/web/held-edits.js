@@ -1,0 +1,85 @@
+// The edits that a table holds against its last file: which cells they hold, and ending them.
+
+import { read } from "./api.js";
+
+const KEYS_PER_BATCH = 1000;
+const KEYS_PER_LOOKUP = 100;
+
+/** @typedef {import("./table.js").Table} Table */
+
+/**
+ * @param {Table} table
+ * @param {string[]} keys at most 100
+ * @returns {Promise<Map<string, EditMark>>} by key, for those that have edits
+ */
+export async function marksOf(table, keys) {
+  if (keys.length === 0) return new Map();
+  /** @type {{edits: EditMark[]}} */
+  const { edits } = await read(`${table.path}/edits/lookup`, { body: { keys } });
+  return new Map(edits.map((mark) => [mark.key, mark]));
+}
+
+/**
+ * @param {Table} table
+ * @param {boolean} clashes whether to list only those
+ * @param {string | null} cursor
+ * @param {number} limit
+ * @returns {Promise<{edits: HeldEdit[], next_cursor: string | null}>}
+ */
+export function listEdits(table, clashes, cursor, limit) {
+  return read(`${table.path}/edits`, { query: { clashes, cursor, limit } });
+}
+
+/**
+ * @param {Table} table
+ * @param {string[]} keys
+ */
+function clear(table, keys) {
+  return table.commit("POST", "/edits", { body: { edits: keys.map((key) => ({ op: "clear", key })) } });
+}
+
+/**
+ * @param {Table} table
+ * @param {HeldEdit} seen
+ */
+export async function clearOne(table, seen) {
+  const now = (await marksOf(table, [seen.key])).get(seen.key);
+  if (now && now.version > seen.version) throw new Error("Someone has edited this row since. Look at it again first.");
+  if (now) await clear(table, [seen.key]);
+}
+
+/**
+ * Leaves the rows that were edited after the user last looked.
+ * @param {Table} table
+ * @param {boolean} clashes whether to clear only those
+ * @param {number} seenVersion
+ * @returns {Promise<number>} the rows cleared
+ */
+export async function clearAll(table, clashes, seenVersion) {
+  let cleared = 0;
+  /** @type {string | null} */
+  let cursor = null;
+  do {
+    const page = await listEdits(table, clashes, cursor, KEYS_PER_BATCH);
+    // Later pages are of the first one's version, so the edits of their rows are looked up afresh.
+    const marks = await currentMarks(table, page.edits);
+    const keys = marks.filter(({ version }) => version <= seenVersion).map(({ key }) => key);
+    if (keys.length > 0) await clear(table, keys);
+    cleared += keys.length;
+    cursor = page.next_cursor;
+  } while (cursor);
+  return cleared;
+}
+
+/**
+ * @param {Table} table
+ * @param {HeldEdit[]} edits
+ */
+async function currentMarks(table, edits) {
+  const marks = [];
+  for (let start = 0; start < edits.length; start += KEYS_PER_LOOKUP) {
+    const keys = edits.slice(start, start + KEYS_PER_LOOKUP).map(({ key }) => key);
+    marks.push(...(await marksOf(table, keys)).values());
+  }
+  return marks;
+}
