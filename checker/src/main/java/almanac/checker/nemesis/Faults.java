@@ -30,6 +30,8 @@ final class Faults {
             case S3_CUTS -> disturbS3(kind, S3Relay.Mode.CUTS);
             case S3_THROTTLED -> disturbS3(kind, S3Relay.Mode.THROTTLED);
             case DAMAGE_POINTER -> damagePointer();
+            case POINTERS_FORMATTED, POINTERS_ROLLED_BACK -> new WrongDisks(scene).replaceAll(kind);
+            case POINTER_ALONE -> new WrongDisks(scene).startAlone();
             case DISK_ERROR -> new DiskFaults(scene).once();
             case FAILING_DISK -> new DiskFaults(scene).lasting();
             case DISK_ERROR_AT_START -> new DiskFaults(scene).atStart();

@@ -66,7 +66,7 @@ public final class LocalCluster implements AutoCloseable {
             String node = "127.0.0.1=pointer,store,commit,build,serve";
             almanac(List.of("cluster", "init", "--dir=" + home, node, node, node), options);
             for (Node member : Cluster.read(file()).nodes()) {
-                almanac(List.of("cluster", "format", "--cluster=" + file(), "--id=" + member.id()), List.of());
+                format(member);
             }
         }
         try {
@@ -197,10 +197,18 @@ public final class LocalCluster implements AutoCloseable {
         return folder.resolve("logs").resolve(node.id() + "." + System.currentTimeMillis() + ".log");
     }
 
-    /** In a session of its own, as with {@code up}, so that the kernel gives it the same share of the CPU as before. */
+    void format(Node node) throws IOException, InterruptedException {
+        almanac(List.of("cluster", "format", "--cluster=" + file(), "--id=" + node.id()), List.of());
+    }
+
     void start(Node node) throws IOException {
+        start(node, file());
+    }
+
+    /** In a session of its own, as with {@code up}, so that the kernel gives it the same share of the CPU as before. */
+    void start(Node node, Path config) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(
-                        "setsid", almanac.toString(), "node", "--cluster=" + file(), "--id=" + node.id())
+                        "setsid", almanac.toString(), "node", "--cluster=" + config, "--id=" + node.id())
                 .redirectErrorStream(true)
                 .redirectOutput(newLog(node).toFile());
         builder.environment().putAll(diskErrors.environment());
@@ -265,6 +273,10 @@ public final class LocalCluster implements AutoCloseable {
                                 && status.at("/pointer/ready").asBoolean(false)));
     }
 
+    Http.Reply health(Node node) {
+        return http.send(node, Message.of("GET", "/health"), TIMEOUT);
+    }
+
     private Http.Reply status() {
         return http.send(cluster.nodes().getFirst(), Message.of("GET", "/v1/status"), TIMEOUT);
     }
@@ -272,7 +284,7 @@ public final class LocalCluster implements AutoCloseable {
     /** What keeps the cluster from bearing the next fault, if anything. */
     Optional<String> weakness(boolean withCopies) {
         for (Node node : cluster.nodes()) {
-            Http.Reply health = http.send(node, Message.of("GET", "/health"), TIMEOUT);
+            Http.Reply health = health(node);
             if (health.status() != 200) {
                 return Optional.of(node.id() + " is not ready: " + health);
             }

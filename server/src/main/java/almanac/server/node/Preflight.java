@@ -11,6 +11,8 @@ import almanac.server.net.PeerNetwork;
 import almanac.server.s3.ObjectStores;
 import io.vertx.core.Vertx;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -21,8 +23,12 @@ public final class Preflight {
     /** Spares the wait for a map that won't come, as from nodes of another release. */
     static void requireWillingPointers(ClusterConfig cluster, PeerNetwork network) {
         List<Testimony> words = ask(network, witnesses -> witnesses.askAll(cluster.with(Role.POINTER)));
-        if (!words.isEmpty() && words.stream().allMatch(word -> word.objection() != null)) {
-            throw new Refusal(String.valueOf(words.getFirst().objection()));
+        Optional<String> objection = words.stream()
+                .map(Testimony::objection)
+                .filter(Objects::nonNull)
+                .findFirst();
+        if (objection.isPresent() && words.stream().noneMatch(Testimony::following)) {
+            throw new Refusal(objection.get());
         }
     }
 

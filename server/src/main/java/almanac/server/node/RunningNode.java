@@ -86,15 +86,16 @@ public final class RunningNode implements AutoCloseable {
                 store,
                 witnesses,
                 () -> roster.current().nodes());
-        PointerService pointerService =
-                self.has(Role.POINTER) ? own(PointerService.start(cluster, self, network, inquest::approve)) : null;
+        PointerService pointerService = self.has(Role.POINTER)
+                ? own(PointerService.start(cluster, self, network, witness, inquest::approve))
+                : null;
         StoreService storeService =
                 self.has(Role.STORE) ? own(StoreService.start(cluster, self, network, scheduler.troubles())) : null;
 
         HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network);
         NodeIdentity identity = own(new NodeIdentity(
-                self, network, witness, inquest, pointers, pointerService == null ? null : pointerService.lineage()));
+                self, network, witness, inquest, pointers, pointerService == null ? null : pointerService.guard()));
         Node shared = Node.of(
                 self.id(),
                 Roster.members(cluster),

@@ -58,7 +58,7 @@ final class Member implements AutoCloseable {
     private final Map<String, NodeConfig> known = new HashMap<>();
 
     private final MemberDisk disk;
-    private final Lineage lineage;
+    private final EraGuard guard;
     private final MemberCalls calls;
     private final Runnable onChange;
     private final SecureRandom random = new SecureRandom();
@@ -85,14 +85,14 @@ final class Member implements AutoCloseable {
             ClusterConfig cluster,
             NodeConfig node,
             MemberDisk disk,
-            Lineage lineage,
+            EraGuard guard,
             MemberCalls calls,
             Runnable onChange) {
         this.cluster = cluster;
         this.node = node;
         this.inFile = cluster.with(Role.POINTER);
         this.disk = disk;
-        this.lineage = lineage;
+        this.guard = guard;
         this.calls = calls;
         this.onChange = onChange;
         this.progress = new ProgressWatch(RaftSettings.of(cluster));
@@ -182,7 +182,7 @@ final class Member implements AutoCloseable {
                         && census.self().voters().equals(state.listed())
                         && census.absent().isEmpty()
                         && census.othersHoldQuorum();
-                pauseMillis = steady || lineage.objection() != null ? STEADY_POLL_MILLIS : POLL_MILLIS;
+                pauseMillis = steady || guard.objection() != null ? STEADY_POLL_MILLIS : POLL_MILLIS;
             } catch (IOException | RuntimeException e) {
                 note("trying again after " + AlmanacException.unwrap(e));
                 pauseMillis = FAILURE_PAUSE_MILLIS;
@@ -232,7 +232,7 @@ final class Member implements AutoCloseable {
         } else if (census.selfShouldFound()) {
             found();
         } else {
-            lineage.forgetObstacle();
+            guard.forgetObstacle();
             await();
         }
     }
@@ -241,7 +241,7 @@ final class Member implements AutoCloseable {
     private void join(Report source, String path) throws IOException {
         state = busy(state.ticket());
         Admission admission = fetch(source, path);
-        if (!lineage.mayInstall(admission.image())) {
+        if (!guard.mayInstall(admission.image())) {
             await();
             return;
         }
@@ -266,7 +266,7 @@ final class Member implements AutoCloseable {
         }
         boolean forced = disk.isForced() && System.nanoTime() - outSinceNanos > FORCE_DELAY_NANOS;
         state = new State(state.listed(), Phase.WAITING, state.ticket(), own.position(), forced, null, List.of());
-        String obstacle = lineage.obstacle();
+        String obstacle = guard.obstacle();
         if (obstacle != null) {
             note(obstacle);
         } else if (census.selfIsUnlisted()) {
@@ -283,7 +283,7 @@ final class Member implements AutoCloseable {
     /** Entries that were never committed count too: their outcome was unknown, so they may still land. */
     private void found() throws IOException {
         boolean mayLoseSwaps = census.mayLoseSwaps();
-        Image first = lineage.nextEra(Objects.requireNonNull(own), census.isForced(), mayLoseSwaps)
+        Image first = guard.nextEra(Objects.requireNonNull(own), census.isForced(), mayLoseSwaps)
                 .orElse(null);
         // Two equal polls prove a moment at which every member waited, so no earlier group can commit again.
         if (first == null || !census.equals(poll())) {
@@ -304,7 +304,7 @@ final class Member implements AutoCloseable {
             stopToResume(run);
             throw new IOException(failure.get());
         }
-        if (lineage.isDisputed()) {
+        if (guard.isDisputed()) {
             note("a node has seen a later history than this group's; stopping");
             stop();
             return;
@@ -398,7 +398,7 @@ final class Member implements AutoCloseable {
 
     private void start(Path folder, Admission admission, long term, List<Long> invited) throws IOException {
         RaftRun run = new RaftRun(cluster, node, folder, admission, term, onChange);
-        lineage.follow(admission.image(), run.map());
+        guard.follow(admission.image(), run.map());
         promises = null;
         state = new State(state.listed(), Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
     }
@@ -411,7 +411,7 @@ final class Member implements AutoCloseable {
     private void stop() {
         RaftRun run = run();
         state = busy(state.ticket());
-        lineage.stopped();
+        guard.stopped();
         caughtUp = false;
         catchUpTarget = null;
         outSinceNanos = System.nanoTime();

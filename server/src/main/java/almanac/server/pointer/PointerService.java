@@ -6,6 +6,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
+import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,23 +35,25 @@ public final class PointerService implements AutoCloseable {
         List<Point> approve(Changes map, boolean forced, @Nullable Point shown);
     }
 
-    private final Lineage lineage;
+    private final EraGuard guard;
     private final Feed feed = new Feed();
     private final MemberCalls calls;
     private final Member member;
     private final PointerEndpoint endpoint;
 
-    private PointerService(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Approval approval) {
+    private PointerService(
+            ClusterConfig cluster, NodeConfig node, PeerNetwork network, Witness witness, Approval approval) {
         MemberDisk disk = disk(cluster, node);
-        this.lineage = new Lineage(approval, disk);
+        this.guard = new EraGuard(witness, approval, disk);
         this.calls = new MemberCalls(network);
-        this.member = new Member(cluster, node, disk, lineage, calls, feed::wake);
+        this.member = new Member(cluster, node, disk, guard, calls, feed::wake);
         this.endpoint = new PointerEndpoint(network, member, feed);
     }
 
     /** Binds the node's pointer port and returns. The member then finds its way into the group, whatever its disk holds. */
-    public static PointerService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Approval approval) {
-        PointerService service = new PointerService(cluster, node, network, approval);
+    public static PointerService start(
+            ClusterConfig cluster, NodeConfig node, PeerNetwork network, Witness witness, Approval approval) {
+        PointerService service = new PointerService(cluster, node, network, witness, approval);
         try {
             // The port comes first: it keeps a second process of this node away from the folder.
             service.endpoint.listen(node);
@@ -110,8 +113,8 @@ public final class PointerService implements AutoCloseable {
         member.handOver();
     }
 
-    public NodeIdentity.Member lineage() {
-        return lineage;
+    public NodeIdentity.Member guard() {
+        return guard;
     }
 
     /** Whether this is a voting member that has caught up, in a group with a leader. */

@@ -2,6 +2,7 @@ package almanac.server.pointer;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -31,7 +32,11 @@ final class MemberProcesses implements AutoCloseable {
     public static void main(String[] arguments) throws IOException {
         ClusterConfig cluster = ClusterConfig.read(Path.of(arguments[0]));
         PointerService.start(
-                cluster, cluster.node(arguments[1]), new PeerNetwork(cluster.secret()), (_, _, _) -> List.of());
+                cluster,
+                cluster.node(arguments[1]),
+                new PeerNetwork(cluster.secret()),
+                new Witness(cluster.folderOf(cluster.node(arguments[1]))),
+                (_, _, _) -> List.of());
         System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
     }

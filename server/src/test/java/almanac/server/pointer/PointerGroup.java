@@ -12,8 +12,10 @@ import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.Update;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -96,7 +98,16 @@ final class PointerGroup implements AutoCloseable {
     void start(int... members) {
         for (int member : members) {
             running.computeIfAbsent(
-                    member, _ -> PointerService.start(cluster, node(member), network, (_, _, _) -> List.of()));
+                    member,
+                    _ -> PointerService.start(cluster, node(member), network, witness(member), (_, _, _) -> List.of()));
+        }
+    }
+
+    private Witness witness(int member) {
+        try {
+            return new Witness(folder(member));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

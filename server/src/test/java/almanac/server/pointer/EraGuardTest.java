@@ -6,18 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.server.identity.History;
 import almanac.server.identity.Point;
+import almanac.server.identity.Witness;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LineageTest {
+class EraGuardTest {
     @TempDir
     Path folder;
 
     @Test
-    void memberWithAnotherClustersDiskNeitherJoinsNorOverwritesIt() throws IOException {
+    void memberWithAnotherClustersDiskOrAnotherBranchNeitherJoinsNorOverwritesIt() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder.resolve("one"), 3, Map.of());
                 PointerGroup other = PointerGroup.started(folder.resolve("other"), 1, Map.of())) {
             other.stopAll();
@@ -29,8 +30,21 @@ class LineageTest {
 
             group.start(2);
 
-            await("it objects", () -> group.service(2).lineage().objection() != null);
+            await("it objects", () -> group.service(2).guard().objection() != null);
             assertThat(Point.of(disk.load().orElseThrow().map())).isEqualTo(Point.of(foreign.map()));
+
+            group.stop(2);
+            group.wipe(2);
+            Point before = pointOf(group);
+            group.put("key", "value");
+            Witness witness = new Witness(group.folder(2));
+            witness.see(new History().restart(before, 900));
+            witness.save(true);
+
+            group.start(2);
+
+            await("it objects", () -> group.service(2).guard().objection().contains("another branch"));
+            assertThat(disk.load()).isEmpty();
         }
     }
 
@@ -48,12 +62,12 @@ class LineageTest {
                     .isTrue();
             group.network.speakFor(() -> null);
 
-            group.service(0).lineage().compareWith(before, false);
-            group.service(0).lineage().compareWith(new History().begin(900), false);
+            group.service(0).guard().compareWith(before, false);
+            group.service(0).guard().compareWith(new History().begin(900), false);
             group.put("key", "value");
             assertThat(pointOf(group).era()).isEqualTo(now.era());
 
-            group.service(0).lineage().compareWith(before.at(before.revision() + 1), false);
+            group.service(0).guard().compareWith(before.at(before.revision() + 1), false);
             await("the era has ended", () -> !pointOf(group).sharesEra(now));
         }
     }

@@ -7,21 +7,26 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
 import almanac.server.identity.Refusal;
+import almanac.server.identity.Witness;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a member to its cluster's one line of history. For the member's thread, but for what the interface adds. */
-final class Lineage implements NodeIdentity.Member {
+final class EraGuard implements NodeIdentity.Member {
     /** A cold start that may lose swaps skips this many eras and revisions, so as to reuse none. */
     private static final long LOSS_GAP = 1L << 32;
 
+    private static final Set<Point.Verdict> PARTED = Set.of(Point.Verdict.BEHIND, Point.Verdict.FORKED);
+
     private record Running(Point start, PointerMap map) {}
 
+    private final Witness witness;
     private final PointerService.Approval approval;
     private final MemberDisk disk;
     private final SecureRandom random = new SecureRandom();
@@ -33,7 +38,8 @@ final class Lineage implements NodeIdentity.Member {
     private @Nullable String obstacle;
     private boolean diskIsOurs;
 
-    Lineage(PointerService.Approval approval, MemberDisk disk) {
+    EraGuard(Witness witness, PointerService.Approval approval, MemberDisk disk) {
+        this.witness = witness;
         this.approval = approval;
         this.disk = disk;
     }
@@ -75,20 +81,22 @@ final class Lineage implements NodeIdentity.Member {
         return new Changes(revision, true, changes);
     }
 
-    /** Whether the image may replace what the disk holds, which is so unless that is of another line. */
+    /** Whether the image may replace what the disk holds, which may be the only log of another history. */
     boolean mayInstall(Image image) throws IOException {
-        if (!diskIsOurs) {
-            Point held = disk.snapshot().map(own -> Point.of(own.map())).orElse(null);
-            Point offered = Point.of(image.map());
-            if (held != null && offered != null && !held.identity().isOfLine(offered.identity())) {
-                objection =
-                        "This pointer node's disk belongs to %s, but the other members run %s. Put the right disk back, or start it with an empty folder"
-                                .formatted(held, offered);
-                obstacle = objection;
-                return false;
-            }
+        Point offered = Point.of(image.map());
+        Point held = diskIsOurs
+                ? null
+                : disk.snapshot().map(own -> Point.of(own.map())).orElse(null);
+        Point seen = witness.point();
+        String reason = null;
+        if (offered != null && held != null && !held.identity().isOfLine(offered.identity())) {
+            reason = Refusal.of(offered, "this pointer node's disk", held).getMessage();
+        } else if (offered != null && seen != null && PARTED.contains(offered.judgeRunning(seen))) {
+            reason = Refusal.of(offered, "this pointer node", seen).getMessage();
         }
-        return true;
+        objection = reason;
+        obstacle = reason;
+        return reason == null;
     }
 
     /** The member has begun a run from that image. */
