@@ -56,12 +56,15 @@ function sections({ nodes, uploads, repair_backlog: backlog }) {
 }
 
 /** @param {NodeStatus} node */
-function nodeLine({ id, up, ready, roles, url, safe_to_stop: safe, free_bytes: free, serve, commit, build, store }) {
+function nodeLine(node) {
+  const { id, up, ready, roles, url, safe_to_stop: safe, free_bytes: free, serve, commit, build, store } = node;
+  const trouble = node.background?.troubles[0];
   const work = [
     serve && `${count(serve.copies, "copy", "copies")}, lag ${duration(serve.lag_ms)}`,
     commit && `${count(commit.compaction_debt_runs, "run")} to compact`,
     build && count(build.running_uploads, "upload"),
     store && `${count(store.repair_backlog ?? 0, "object")} to repair`,
+    trouble && `failing: ${trouble.work} ${trouble.subject} (${trouble.error})`,
   ];
   const running = ready ? badge("ready", "good") : badge("catching up", "warn");
   return tableRow(

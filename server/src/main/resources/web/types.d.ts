@@ -105,6 +105,7 @@ interface NodeStatus {
     lag_ms: number;
     workflows: { table: string; version: number; latest: number; step: string }[];
   };
+  background?: { failing: number; troubles: { work: string; subject: string; error: string }[] };
   commit?: { compaction_debt_runs: number };
   build?: { running_uploads: number };
   store?: { repair_backlog?: number };
