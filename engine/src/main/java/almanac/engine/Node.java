@@ -4,6 +4,7 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.SteadyClock;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Member;
@@ -32,6 +33,7 @@ public record Node(
         Calls calls,
         Members members,
         Catalog catalog,
+        SteadyClock clock,
         Claims claims,
         StoredFiles files,
         LayerReader layers,
@@ -57,6 +59,7 @@ public record Node(
                 calls,
                 new Members(cluster, scheduler, calls),
                 catalog,
+                new SteadyClock(scheduler, catalog),
                 new Claims(id, scheduler, catalog, calls),
                 files,
                 new LayerReader(scheduler, files, settings.sizes().sliceBytes()),

@@ -93,6 +93,8 @@ public final class RebaseRule {
             Row left = restored == null ? fresh : restored.over(fresh);
             if (restored != null && now.rowEditedAt() <= terms.base()) {
                 entry = laidOver(restored, entry, left != null);
+            } else if (restored != null && now.presence() == Presence.PRESENT) {
+                entry = withReturningCells(restored, entry);
             }
             boolean lacksRow = now.rowEditedAt() <= terms.base() ? left == null : fresh == null;
             if (lacksRow && entry.presence() != Presence.ABSENT && entry.holdsAnything() && before != null) {
@@ -139,10 +141,10 @@ public final class RebaseRule {
                 }
                 return Verdict.STAYS;
             }
-            long agreedMillis = note == null ? Notes.NO_AGREEMENT : note.agreedMillis();
+            long agreedMillis = note == null ? Notes.NO_AGREEMENT : Math.min(note.agreedMillis(), terms.nowMillis());
             boolean hasAgreed = agreedMillis != Notes.NO_AGREEMENT;
             if (agrees) {
-                if (hasAgreed && maySettle && Math.max(0, terms.nowMillis() - agreedMillis) >= terms.settleMillis()) {
+                if (hasAgreed && maySettle && terms.nowMillis() - agreedMillis >= terms.settleMillis()) {
                     return Verdict.SETTLES;
                 }
                 notes.add(new Note(
@@ -224,6 +226,19 @@ public final class RebaseRule {
             }
             long version = restored.presence() == Presence.ABSENT ? restored.version() : now.version();
             return new Entry(version, restored.presence(), restored.rowVersion(), versions, cells);
+        }
+
+        /** A put never wrote the columns that the table lacked then, so the restored edits of those stay. */
+        private Entry withReturningCells(Entry restored, Entry put) {
+            long[] versions = put.cellVersions().clone();
+            byte[][] cells = put.cells().clone();
+            for (int cell = 0; cell < cells.length; cell++) {
+                if (sources[cell] < 0) {
+                    versions[cell] = restored.cellVersions()[cell];
+                    cells[cell] = restored.cells()[cell];
+                }
+            }
+            return new Entry(put.version(), put.presence(), put.rowVersion(), versions, cells);
         }
 
         private boolean isKept() {

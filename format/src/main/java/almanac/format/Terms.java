@@ -5,7 +5,7 @@ package almanac.format;
  *
  * @param base edits after this version are applied last, and {@code earlier} is for the others
  * @param settleMillis how long files must agree with an edit to settle it
- * @param nowMillis the time of day, from which an agreement counts
+ * @param nowMillis the time from which an agreement counts. It may fall behind, and never runs ahead
  */
 public record Terms(long base, Earlier earlier, OnClash onClash, long settleMillis, long nowMillis) {
     /** What becomes of the edits at or before the base. */

@@ -145,6 +145,25 @@ class RebaseRuleTest {
         assertThat(entry.over(row("new", "z"))).isEqualTo(row("x", "z"));
     }
 
+    @Example
+    void undoBringsBackAnEditOfAColumnThatALaterPutNeverHad() {
+        RebaseRule undo = new RebaseRule(
+                new Schema(List.of("id", "a"), 0), SCHEMA, new Terms(2, Earlier.GIVE_WAY, OnClash.EDIT, 0, 0));
+
+        RebaseRule.Result result =
+                undo.apply(Entry.put(3, row("later")), Notes.NONE, null, null, Entry.put(1, row("1", "2")));
+
+        assertThat(result.entry().over(null)).isEqualTo(row("later", "2"));
+    }
+
+    @Example
+    void undoRenamesOnlyTheColumnsThatAreThereAndMakesNoTwoAlike() {
+        List<Rename> made = List.of(new Rename("a", "b"), new Rename("c", "gone"));
+
+        assertThat(SCHEMA.renamed(Rename.undoing(made, SCHEMA)).columns())
+                .containsExactly("id", "a (added since)", "a");
+    }
+
     private static Row row(String... cells) {
         return Row.of(List.of(cells));
     }

@@ -93,7 +93,7 @@ final class UploadOperations {
             rebased = rebase(
                     upload,
                     file.built(),
-                    Rebased.nothing(upload.terms(node.scheduler().wallMillis())));
+                    Rebased.nothing(upload.terms(node.clock().millis())));
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;

@@ -143,7 +143,7 @@ public record Upload(
         return new Upload(id, table, kind, request, options, options.overwrites(settings), inForce, chosen, progress);
     }
 
-    /** On which it meets the table's edits, once its file has arrived at that time of day. */
+    /** On which it meets the table's edits, once its file has arrived at that time. */
     public Terms terms(long nowMillis) {
         Terms.Earlier unlessOverwritten = options.base() != null ? Terms.Earlier.STAY_IF_REPEATED : Terms.Earlier.STAND;
         Terms.Earlier earlier = overwrite ? Terms.Earlier.END : unlessOverwritten;

@@ -142,8 +142,8 @@ final class UploadWorkflow {
         Rebaser rebaser = new Rebaser(node, upload.table(), replacement, () -> objects);
         Table table = checkedTable();
         upload.check(table, replacement);
-        Rebased rebased = rebaser.advance(
-                table, Rebased.nothing(upload.terms(node.scheduler().wallMillis())));
+        Rebased rebased =
+                rebaser.advance(table, Rebased.nothing(upload.terms(node.clock().millis())));
         if (upload.options().dryRun()) {
             List<Layer> after = Table.layers(rebased.editsOver(table, replacement), replacement.file());
             Table before = table;

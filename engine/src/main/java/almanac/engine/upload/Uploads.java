@@ -128,7 +128,7 @@ public final class Uploads {
                 return workflow.stageAndCommit(Replacement.of(current.schema(), List.of(), FileLayer.EMPTY), List.of());
             }
             List<Rename> renamesBack = restore.undo() != 0 && current.base().content() instanceof Base.Live undone
-                    ? undone.renames().stream().map(Rename::reversed).toList()
+                    ? Rename.undoing(undone.renames(), undone.schema())
                     : List.of();
             try (History.Pinned source = history.pin(table, restore.version())) {
                 return workflow.stageAndCommit(
