@@ -57,7 +57,7 @@ class LateWorkTest {
             // With no old news on its way, its mirror is current when it learns of the abort.
             Network.Hold feed = scene.network.holdRequests(from(paused, "feed"));
             scene.outside.sleep(1000);
-            paused.life.pause(73 * Scene.HOUR_MILLIS);
+            paused.life.pause(72 * Scene.HOUR_MILLIS + 30_000);
             feed.stop();
             scene.front = scene.cluster.machine("serve-1");
             scene.cluster.within(
@@ -65,8 +65,8 @@ class LateWorkTest {
                     "it is aborted",
                     () -> scene.cluster.pointers.names(Upload.FAMILY).isEmpty());
             expireOutcomes(scene);
-            scene.passHours(1);
             assertRefused(ErrorCode.UNAVAILABLE, () -> scene.outside.await(reply));
+    assertThat(reply.exceptionNow()).hasMessageContaining("aborted, or taken over");
         });
     }
 
@@ -111,13 +111,14 @@ class LateWorkTest {
     void mergeWhoseOutputWasCleanedAwayIsNotCommitted() {
         Scene.large(scene -> {
             scene.replace("", file(1, "1"));
-            scene.front = scene.cluster.machine("serve-1");
-            Predicate<Network.Message> buildersWrite =
+            scene.outside.sleep(500);
+    List<String> earlier = scene.cluster.objects.names("run/");
+    scene.front = scene.cluster.machine("serve-1"); Predicate<Network.Message> buildersWrite =
                     starting("Write").and(message -> message.from().startsWith("build"));
             Network.Hold commit = scene.network.holdRequests(buildersWrite);
             IntStream.range(0, 3).forEach(index -> scene.put("x" + index, "a=1"));
             scene.outside.sleep(500);
-            List<String> output = scene.cluster.objects.names("run/");
+            List<String> output = scene.cluster.objects.names("run/").stream().filter(run -> !earlier.contains(run)).toList();
             assertThat(output).isNotEmpty();
             commit.stop();
             // Nothing else merges or moves those runs meanwhile.
