@@ -16,41 +16,39 @@ import org.jspecify.annotations.Nullable;
  * @param places by column, or by {@link Place#ROW}
  * @param editedAt the version of the last edit
  * @param replacedAt that of the last put, delete or clear
- * @param emptiedAt that of the last delete or clear, which end all places before them
  */
 public record Edited(
         @Nullable Map<String, String> row,
         Map<String, Place> places,
         Deletion deletion,
         long editedAt,
-        long replacedAt,
-        long emptiedAt) {
+        long replacedAt) {
     /** A key that follows the file. */
     public static Edited not(@Nullable Map<String, String> fileRow) {
-        return new Edited(fileRow, Map.of(), Deletion.NONE, 0, 0, 0);
+        return new Edited(fileRow, Map.of(), Deletion.NONE, 0, 0);
     }
 
     /** @param whole has every column of the table */
     public Edited put(long version, Map<String, String> whole, @Nullable Map<String, String> fileRow) {
         Map<String, Place> held = written(version, whole, fileRow);
         held.put(Place.ROW, written(version, Place.ROW, whole, fileRow));
-        return new Edited(whole, held, Deletion.NONE, version, version, emptiedAt);
+        return new Edited(whole, held, Deletion.NONE, version, version);
     }
 
     /** The row must be there. */
     public Edited patch(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {
         Map<String, String> patched = new TreeMap<>(Objects.requireNonNull(row));
         patched.putAll(cells);
-        return new Edited(patched, written(version, cells, fileRow), deletion, version, replacedAt, emptiedAt);
+        return new Edited(patched, written(version, cells, fileRow), deletion, version, replacedAt);
     }
 
     public Edited delete(long version, @Nullable Map<String, String> fileRow) {
         Map<String, Place> held = Map.of(Place.ROW, written(version, Place.ROW, null, fileRow));
-        return new Edited(null, held, deletion.saved(fileRow == null), version, version, version);
+        return new Edited(null, held, deletion.saved(fileRow == null), version, version);
     }
 
     public Edited clear(long version, @Nullable Map<String, String> fileRow) {
-        return new Edited(fileRow, Map.of(), Deletion.NONE, version, version, version);
+        return new Edited(fileRow, Map.of(), Deletion.NONE, version, version);
     }
 
     public boolean isHeld() {
@@ -80,12 +78,7 @@ public record Edited(
     /** @param names the new name of each column that gets one */
     public Edited renamed(Map<String, String> names) {
         return new Edited(
-                row == null ? null : renamed(row, names),
-                renamed(places, names),
-                deletion,
-                editedAt,
-                replacedAt,
-                emptiedAt);
+                row == null ? null : renamed(row, names), renamed(places, names), deletion, editedAt, replacedAt);
     }
 
     /** With these places over a row, whose cells are empty in columns that it lacks. */
@@ -104,7 +97,7 @@ public record Edited(
                 next.put(column, place == null ? below.getOrDefault(column, "") : place.value());
             }
         }
-        return new Edited(next, held, deleted ? remembered : Deletion.NONE, editedAt, replacedAt, emptiedAt);
+        return new Edited(next, held, deleted ? remembered : Deletion.NONE, editedAt, replacedAt);
     }
 
     private Map<String, Place> written(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {

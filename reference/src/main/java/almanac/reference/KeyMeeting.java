@@ -116,16 +116,19 @@ final class KeyMeeting {
     }
 
     private Edited restore(Edited source) {
-        if (before.emptiedAt() <= incoming.base()) {
+        boolean replaced = before.replacedAt() > incoming.base();
+        // A delete or a clear ends all places. Cells of columns that the table lacked at a later put come back.
+        boolean emptied = replaced && (before.isDeletion() || !later.containsKey(Place.ROW));
+        if (!emptied) {
             held.putAll(source.places());
         }
         if (source.isDeletion() && !later.isEmpty()) {
             held.clear();
         }
         later.forEach((name, place) -> held.put(name, Place.written(place.value(), place.version(), inFile(name))));
-        boolean isLater = !later.isEmpty() || before.emptiedAt() > incoming.base();
+        boolean isLater = !later.isEmpty() || replaced;
         // Only a patch leaves in force a deletion that comes back, and so stays whole.
-        boolean overFile = before.emptiedAt() > incoming.base() || source.row() == null && later.containsKey(Place.ROW);
+        boolean overFile = emptied || replaced && source.row() == null;
         Edited after = (isLater ? before : source)
                 .over(
                         held.isEmpty() ? fileRow : orWhole(overFile ? fileRow : source.row()),

@@ -66,7 +66,7 @@ class LateWorkTest {
                     () -> scene.cluster.pointers.names(Upload.FAMILY).isEmpty());
             expireOutcomes(scene);
             assertRefused(ErrorCode.UNAVAILABLE, () -> scene.outside.await(reply));
-    assertThat(reply.exceptionNow()).hasMessageContaining("aborted, or taken over");
+            assertThat(reply.exceptionNow()).hasMessageContaining("aborted, or taken over");
         });
     }
 
@@ -112,13 +112,16 @@ class LateWorkTest {
         Scene.large(scene -> {
             scene.replace("", file(1, "1"));
             scene.outside.sleep(500);
-    List<String> earlier = scene.cluster.objects.names("run/");
-    scene.front = scene.cluster.machine("serve-1"); Predicate<Network.Message> buildersWrite =
+            List<String> earlier = scene.cluster.objects.names("run/");
+            scene.front = scene.cluster.machine("serve-1");
+            Predicate<Network.Message> buildersWrite =
                     starting("Write").and(message -> message.from().startsWith("build"));
             Network.Hold commit = scene.network.holdRequests(buildersWrite);
             IntStream.range(0, 3).forEach(index -> scene.put("x" + index, "a=1"));
             scene.outside.sleep(500);
-            List<String> output = scene.cluster.objects.names("run/").stream().filter(run -> !earlier.contains(run)).toList();
+            List<String> output = scene.cluster.objects.names("run/").stream()
+                    .filter(run -> !earlier.contains(run))
+                    .toList();
             assertThat(output).isNotEmpty();
             commit.stop();
             // Nothing else merges or moves those runs meanwhile.
