@@ -3,6 +3,8 @@ package almanac.engine;
 import almanac.engine.access.Revocations;
 import almanac.engine.access.Tenants;
 import almanac.engine.access.Tokens;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Rates;
 import almanac.engine.catalog.Draining;
 import almanac.engine.commit.Committer;
 import almanac.engine.commit.Writes;
@@ -12,7 +14,6 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.port.RowSorter;
 import almanac.engine.port.StoreNodes;
 import almanac.engine.quota.Quotas;
-import almanac.engine.quota.Rates;
 import almanac.engine.quota.TenantLimits;
 import almanac.engine.serve.Copies;
 import almanac.engine.serve.Lookups;
@@ -38,6 +39,7 @@ public final class Engine {
     public record Builder(UploadLog log, Uploads uploads, PartUploads parts) {}
 
     private final Node node;
+    private final Budget budget;
     private final Tenants tenants;
     private final Revocations revocations;
     private final Tokens tokens;
@@ -56,8 +58,10 @@ public final class Engine {
     private volatile boolean leaving;
 
     /** {@code sorter} is there if the node builds, and {@code disk} if it serves. */
-    public Engine(Node node, String adminToken, @Nullable RowSorter sorter, @Nullable MappedFiles disk) {
+    public Engine(
+            Node node, String adminToken, long budgetBytes, @Nullable RowSorter sorter, @Nullable MappedFiles disk) {
         this.node = node;
+        budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);
         History history = new History(node);
         tenants = new Tenants(node);
@@ -70,9 +74,9 @@ public final class Engine {
         reads = new Reads(node, history);
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
-        committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history) : null;
+        committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history, budget) : null;
         copies = disk == null ? null : new Copies(node, disk);
-        lookups = new Lookups(node, copies, rates);
+        lookups = new Lookups(node, copies, rates, budget);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         UploadLog log = new UploadLog(node, writes, quotas);
         builder = sorter == null
@@ -153,6 +157,10 @@ public final class Engine {
 
     public Node node() {
         return node;
+    }
+
+    public Budget budget() {
+        return budget;
     }
 
     public Tenants tenants() {

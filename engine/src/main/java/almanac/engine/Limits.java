@@ -16,6 +16,9 @@ public final class Limits {
     public static final long UPLOAD_ROWS = 2_000_000_000L;
     public static final int UPLOAD_PARTS = 10_000;
 
+    /** Work on up to this much is light: it holds up an event loop or the engine for well under a millisecond. */
+    public static final int LIGHT_BYTES = 256 << 10;
+
     private Limits() {}
 
     /** Throws if an upload, or as much of it as has been seen, is too large. */

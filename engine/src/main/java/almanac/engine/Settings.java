@@ -40,11 +40,6 @@ public record Settings(
         public static final Sizes DEFAULT = new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20);
     }
 
-    /** How fast a copy makes large answers for one tenant's lookups that waited or were forwarded. It grows with the heap. */
-    public long largeAnswerBytesPerSecond() {
-        return Math.max(cacheBytes, 32 << 20);
-    }
-
     /** What holds where neither an upload nor its table says otherwise. */
     public EditPolicy policy() {
         return new EditPolicy(defaultOnClash, null, null);

@@ -2,6 +2,7 @@ package almanac.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.admit.Rates;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
@@ -9,12 +10,11 @@ import almanac.engine.commit.Edit;
 import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Request;
+import almanac.engine.commit.Write;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.quota.Quotas;
-import almanac.engine.quota.Rates;
-import almanac.engine.quota.Shares;
 import almanac.engine.serve.Census;
 import almanac.engine.serve.Lookups;
 import almanac.format.Layer;
@@ -31,13 +31,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, edits, describes and drops tables. For tasks only. */
 public final class Tables {
     private static final long ASK_MILLIS = 1000;
-    private static final int MAX_EDITS_IN_FLIGHT = 40_000;
+
     private static final int MAX_COPIES = 1000;
 
     /** {@code version} is null if the node didn't answer, and 0 if it is still loading. */
@@ -59,12 +60,13 @@ public final class Tables {
 
     private record Content(String kind, Object value) {}
 
+    private record Counted(Table table, long rows) {}
+
     private final Node node;
     private final Writes writes;
     private final History history;
     private final Rates rates;
     private final Quotas quotas;
-    private final Shares inFlight = new Shares(MAX_EDITS_IN_FLIGHT);
 
     Tables(Node node, Writes writes, History history, Rates rates, Quotas quotas) {
         this.node = node;
@@ -93,13 +95,10 @@ public final class Tables {
         if (edits.size() > Limits.EDITS_PER_BATCH) {
             throw ErrorCode.TOO_LARGE.because("A batch has at most " + Limits.EDITS_PER_BATCH + " edits.");
         }
-        if (!inFlight.hasRoomFor(name.tenant())) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because(
-                    "Too many of this tenant's edits are waiting on node " + node.id() + ". Slow down and try again.");
-        }
         rates.chargeEdits(name.tenant(), edits.size());
-        Operation operation = new Operation.EditRows(Request.of(caller, new Content("edit", edits)), edits);
-        Writes.Decided decided = inFlight.holding(name.tenant(), 1, () -> writes.decide(name, operation));
+        Supplier<Request> fingerprinted = () -> Request.of(caller, new Content("edit", edits));
+        Request request = Write.bytesOf(edits) > Limits.LIGHT_BYTES ? node.compute(fingerprinted) : fingerprinted.get();
+        Writes.Decided decided = writes.decide(name, new Operation.EditRows(request, edits));
         return new Edited(decided.version(), decided.committer());
     }
 
@@ -134,9 +133,9 @@ public final class Tables {
     }
 
     public Description describe(TableName name) {
-        Table table = history.existing(name);
+        Counted counted = count(name, history.existing(name));
+        Table table = counted.table();
         Placement placement = node.placement(name);
-        long rows = countRows(name, table, placement.holders());
         Map<String, CompletableFuture<Census.Report>> asked = new LinkedHashMap<>();
         for (String holder : placement.holders()) {
             asked.put(holder, node.calls().send(holder, new Census.Ask(name, 0, 0, Census.Depth.VERSION), ASK_MILLIS));
@@ -147,7 +146,7 @@ public final class Tables {
                     && !report.isCompletedExceptionally();
             copies.add(new CopyVersion(holder, answered ? node.await(report).version() : null));
         });
-        return new Description(table, rows, history.oldestVersion(table), placement, copies);
+        return new Description(table, counted.rows(), history.oldestVersion(table), placement, copies);
     }
 
     /** Reads each copy whole, and compares it with the same version in the store. */
@@ -184,23 +183,30 @@ public final class Tables {
         }
     }
 
-    /** A copy counts, since it has the rows at hand. A table without edits needs no counting. */
-    private long countRows(TableName name, Table table, List<String> holders) {
+    /**
+     * A copy counts, since it has the rows at hand; if it has moved on, the table is described as of its version. A table
+     * without edits needs no counting.
+     */
+    private Counted count(TableName name, Table table) {
         if (table.snapshot().edits().isEmpty()) {
-            return table.base().file().rows();
+            return new Counted(table, table.base().file().rows());
         }
-        for (String holder : node.members().liveFirst(holders)) {
+        for (String holder : node.members().liveFirst(node.placement(name).holders())) {
             try {
                 Census.Ask ask = new Census.Ask(name, table.version(), ASK_MILLIS, Census.Depth.ROWS);
                 Census.Report report = node.members().call(holder, ask, 60_000);
-                if (report.version() >= table.version()) {
-                    return report.rows();
+                if (report.version() == table.version()) {
+                    return new Counted(table, report.rows());
+                }
+                if (report.version() > table.version()) {
+                    node.catalog().sync();
+                    return new Counted(history.at(name, report.version()), report.rows());
                 }
             } catch (AlmanacException _) {
                 // The next copy may know.
             }
         }
-        return digestInStore(name, table.version()).rows();
+        return new Counted(table, digestInStore(name, table.version()).rows());
     }
 
     private static Schema schemaOf(String key, List<String> columns) {

@@ -211,15 +211,18 @@ class RespTest extends ApiContract {
         List<Wire> stuck = new ArrayList<>();
         try {
             // Each reply has 16 MB, of which the kernel takes a few.
-            for (int client = 0; client < 60; client++) {
+            String head = "*323";
+            while (head.equals("*323") && stuck.size() < 200) {
                 stuck.add(connect("serve-1"));
                 stuck.getLast()
                         .send("AUTH %s\r\nLOOKUP %s 2%s\r\n".formatted(http.token(), prices, " wide".repeat(320)));
-                assertThat(List.of(stuck.getLast().line(), stuck.getLast().line()))
-                        .containsExactly("+OK", "*323");
+                assertThat(stuck.getLast().line()).isEqualTo("+OK");
+                head = stuck.getLast().line();
             }
-            assertThat(stuck.getFirst().send("QUIT\r\n").skipRest()).isLessThan(320L * value.length());
-            assertThat(stuck.getLast().send("QUIT\r\n").skipRest()).isGreaterThan(320L * value.length());
+            assertThat(head).startsWith("-TOO_MANY_REQUESTS ");
+            assertThat(stuck.getLast().send("LOOKUP " + prices + " 2 wide\r\n").line())
+                    .isEqualTo("*4");
+            assertThat(stuck.getFirst().send("QUIT\r\n").skipRest()).isGreaterThan(320L * value.length());
         } finally {
             for (Wire wire : stuck) {
                 wire.close();

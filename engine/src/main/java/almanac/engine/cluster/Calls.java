@@ -3,10 +3,12 @@ package almanac.engine.cluster;
 import almanac.engine.AlmanacException;
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
 import almanac.engine.Problem;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Peers;
 import almanac.engine.port.Scheduler;
+import almanac.engine.task.Permits;
 import almanac.format.Decoder;
 import almanac.format.Encoder;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,12 +48,16 @@ public final class Calls {
     private final String self;
     private final Scheduler scheduler;
     private final Peers peers;
+    /** Coding a heavy message takes several times its size for a moment, which is charged to nobody. */
+    private final Permits heavyCoding;
+
     private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
 
     public Calls(String self, Scheduler scheduler, Peers peers) {
         this.self = self;
         this.scheduler = scheduler;
         this.peers = peers;
+        this.heavyCoding = new Permits(scheduler, 1);
     }
 
     /** Each call is answered in a task of its own. */
@@ -74,14 +81,20 @@ public final class Calls {
             Handler<?, ?> handler = handlers.get(name);
             CompletableFuture<?> reply =
                     handler == null ? CompletableFuture.failedFuture(unanswered(name)) : handler.handle(call);
-            return reply.thenApply(call.replyType()::cast);
+            return reply.thenApply(value -> call.replyType().cast(sent(value)));
         }
-        byte[] message = Cbor.encode(call, new Encoder().text(name)).toBytes();
-        return peers.send(node, message, timeoutMillis).thenApply(reply -> {
+        Supplier<byte[]> encode =
+                () -> Cbor.encode(call, new Encoder().text(name)).toBytes();
+        CompletableFuture<byte[]> replied = isHeavy(call)
+                ? scheduler
+                        .spawn(() -> peers.send(node, codeHeavy(encode), timeoutMillis))
+                        .thenCompose(reply -> reply)
+                : peers.send(node, encode.get(), timeoutMillis);
+        return replied.thenCompose(reply -> {
             if (reply[0] == 0) {
                 throw new AlmanacException(Cbor.decode(reply, 1, Problem.class));
             }
-            return Cbor.decode(reply, 1, call.replyType());
+            return code(reply.length > Limits.LIGHT_BYTES, () -> Cbor.decode(reply, 1, call.replyType()));
         });
     }
 
@@ -93,13 +106,36 @@ public final class Calls {
         if (handler == null) {
             throw unanswered(name);
         }
-        Object call = Cbor.decode(message, in.position(), handler.type());
+        Supplier<Object> decode = () -> Cbor.decode(message, in.position(), handler.type());
+        Object light = message.length > Limits.LIGHT_BYTES ? null : decode.get();
         return scheduler
-                .spawn(() -> handler.handle(call)
+                .spawn(() -> handler.handle(light != null ? light : codeHeavy(decode))
                         .handle((value, failure) -> failure == null
-                                ? reply(true, value)
-                                : reply(false, problemOf(handler, AlmanacException.unwrap(failure)))))
+                                ? code(isHeavy(value), () -> reply(true, value)).whenComplete((_, _) -> sent(value))
+                                : code(
+                                        false,
+                                        () -> reply(false, problemOf(handler, AlmanacException.unwrap(failure))))))
+                .thenCompose(reply -> reply)
                 .thenCompose(reply -> reply);
+    }
+
+    private <T> CompletableFuture<T> code(boolean heavy, Supplier<T> coding) {
+        return heavy ? scheduler.spawn(() -> codeHeavy(coding)) : CompletableFuture.completedFuture(coding.get());
+    }
+
+    private <T> T codeHeavy(Supplier<T> coding) {
+        return heavyCoding.with(() -> scheduler.await(scheduler.compute(coding)));
+    }
+
+    private static boolean isHeavy(Object message) {
+        return message instanceof Weighed weighed && weighed.bytes() > Limits.LIGHT_BYTES;
+    }
+
+    private static Object sent(Object reply) {
+        if (reply instanceof Weighed weighed) {
+            weighed.sent();
+        }
+        return reply;
     }
 
     private Problem problemOf(Handler<?, ?> handler, Throwable failure) {

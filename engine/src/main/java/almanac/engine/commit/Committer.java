@@ -1,10 +1,14 @@
 package almanac.engine.commit;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
+import almanac.engine.admit.Pace;
 import almanac.engine.history.History;
-import almanac.engine.quota.Shares;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,21 +19,26 @@ public final class Committer {
     /** About what an idle writer holds: its snapshot and its base. */
     private static final int WRITER_BYTES = 3000;
 
-    private static final long MAX_WAITING_BYTES = 128 << 20;
+    /** More of one tenant's edits than this would wait in tables' queues for longer than they may. */
+    private static final long WIDEST_WINDOW_BYTES = 64 << 20;
+
+    /** A write is held as it came, and then about as much again as entries and as files in a pack. */
+    private static final int COPIES = 2;
 
     private final Node node;
     private final Packs packs;
     private final History history;
     private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
-    private final Shares waitingBytes = new Shares(MAX_WAITING_BYTES);
-    private final FloodGate gate;
+    private final Budget budget;
+    private final Pace pace;
     private final AtomicInteger compactionDebt = new AtomicInteger();
 
-    public Committer(Node node, History history) {
+    public Committer(Node node, History history, Budget budget) {
         this.node = node;
         this.history = history;
         this.packs = new Packs(node);
-        this.gate = new FloodGate(node::nowMillis, MAX_WAITING_BYTES, this::start);
+        this.budget = budget;
+        this.pace = new Pace(node::nowMillis, node.id(), WIDEST_WINDOW_BYTES);
     }
 
     public void start() {
@@ -47,20 +56,43 @@ public final class Committer {
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
-        Waiting waiting = Waiting.of(write, node.nowMillis());
-        String tenant = waiting.tenant();
-        if (!waitingBytes.hasRoomFor(tenant) && !waiting.mayOvertake()) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because(
-                    "Too many of this tenant's writes are waiting. Slow down and try again.");
+        Waiting waiting = new Waiting(
+                write,
+                node.nowMillis(),
+                write.bytes(),
+                budget.open(write.table().tenant()),
+                new CompletableFuture<>());
+        Charge charge = waiting.charge();
+        long bytes = COPIES * waiting.bytes();
+        CompletableFuture<Outcome> outcome = waiting.outcome().whenComplete((_, _) -> charge.close());
+        if (waiting.mayOvertake()) {
+            // The edits that fill the tenant's share may be waiting for this very write.
+            charge.force(bytes);
+            start(waiting);
+        } else if (bytes <= Limits.LIGHT_BYTES) {
+            charge.add(bytes);
+            inItsTurn(waiting);
+        } else {
+            // It is in memory while it waits, so it must fit as it is.
+            charge.add(waiting.bytes());
+            node.scheduler().start("admit", () -> {
+                try {
+                    charge.awaitInTurn(bytes - waiting.bytes());
+                    inItsTurn(waiting);
+                } catch (AlmanacException e) {
+                    waiting.outcome().completeExceptionally(e);
+                }
+            });
         }
+        return outcome;
+    }
+
+    private void inItsTurn(Waiting waiting) {
         if (waiting.isEdit()) {
-            gate.admit(waiting);
+            pace.start(waiting.tenant(), waiting.bytes(), waiting.outcome(), () -> start(waiting));
         } else {
             start(waiting);
         }
-        waitingBytes.take(tenant, waiting.bytes());
-        // Only a task completes an outcome, so this callback may touch the shares.
-        return waiting.outcome().whenComplete((_, _) -> waitingBytes.giveBack(tenant, waiting.bytes()));
     }
 
     private void start(Waiting waiting) {

@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class TableWriter {
     private static final long PATIENCE_MILLIS = 5000;
     private static final long BATCH_BYTES = 8 << 20;
-    private static final long QUEUE_BYTES = 32 << 20;
 
     private final Node node;
     private final Packs packs;
@@ -46,7 +45,7 @@ final class TableWriter {
     private final TableName name;
     private final Deque<Waiting> queue = new ArrayDeque<>(2);
     private final Merges merges;
-    private long queuedBytes;
+
     private boolean running;
     private @Nullable Committed state;
     private long surveyedGeneration;
@@ -64,13 +63,6 @@ final class TableWriter {
     }
 
     void add(Waiting waiting) {
-        if (queuedBytes > QUEUE_BYTES && waiting.isEdit()) {
-            waiting.outcome()
-                    .completeExceptionally(ErrorCode.TOO_MANY_REQUESTS.because(
-                            "Too many edits wait for " + name + ". Slow down and try again."));
-            return;
-        }
-        queuedBytes += waiting.bytes();
         queue.add(waiting);
         if (!running) {
             running = true;
@@ -108,7 +100,6 @@ final class TableWriter {
                     .findFirst();
             if (next.isPresent()) {
                 queue.remove(next.get());
-                queuedBytes -= next.get().bytes();
                 return List.of(next.get());
             }
             merges.startDue(requireNonNull(state));
@@ -123,7 +114,6 @@ final class TableWriter {
                 && !queue.isEmpty()
                 && queue.element().isEdit()
                 && bytes < BATCH_BYTES);
-        queuedBytes -= bytes;
         return batch;
     }
 

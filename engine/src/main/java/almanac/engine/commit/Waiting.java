@@ -1,25 +1,10 @@
 package almanac.engine.commit;
 
+import almanac.engine.admit.Charge;
 import java.util.concurrent.CompletableFuture;
 
 /** A write in a table's queue, with about the memory that it holds. */
-record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outcome> outcome) {
-    private static final int WRITE_BYTES = 1000;
-    private static final int CELL_BYTES = 100;
-
-    static Waiting of(Write write, long nowMillis) {
-        long bytes = WRITE_BYTES + write.operation().fileBytes();
-        if (write.operation() instanceof Operation.EditRows rows) {
-            for (Edit edit : rows.edits()) {
-                bytes += CELL_BYTES + edit.key().length();
-                for (String value : edit.row().values()) {
-                    bytes += CELL_BYTES + value.length();
-                }
-            }
-        }
-        return new Waiting(write, nowMillis, bytes, new CompletableFuture<>());
-    }
-
+record Waiting(Write write, long sinceMillis, long bytes, Charge charge, CompletableFuture<Outcome> outcome) {
     /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in. */
     boolean mayOvertake() {
         return switch (write.operation()) {

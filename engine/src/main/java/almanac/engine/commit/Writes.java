@@ -2,13 +2,16 @@ package almanac.engine.commit;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.Role;
 import almanac.engine.TableName;
+import almanac.engine.admit.HeavyCalls;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
 public final class Writes {
@@ -50,16 +53,31 @@ public final class Writes {
         Write write = new Write(table, node.catalog().revision(), operation);
         long deadline = node.nowMillis() + DEADLINE_MILLIS;
         Set<String> failed = new HashSet<>();
+        boolean heavy = operation instanceof Operation.EditRows && write.bytes() > Limits.LIGHT_BYTES;
         while (true) {
             String committer = choose(table, failed);
-            try {
-                return new Decided(committer, node.members().call(committer, write, DEADLINE_MILLIS));
-            } catch (AlmanacException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE || node.nowMillis() > deadline) {
-                    throw e;
-                }
-                failed.add(committer);
+            Outcome outcome = heavy
+                    ? HeavyCalls.callOrPassOn(node.members(), committer, write, DEADLINE_MILLIS)
+                    : callOrPassOn(committer, write, deadline);
+            if (outcome != null) {
+                return new Decided(committer, outcome);
             }
+            if (heavy && node.nowMillis() > deadline) {
+                throw ErrorCode.UNAVAILABLE.because(
+                        "No committer confirmed the write in time. Retry it with the same Idempotency-Key.");
+            }
+            failed.add(committer);
+        }
+    }
+
+    private @Nullable Outcome callOrPassOn(String committer, Write write, long deadline) {
+        try {
+            return node.members().call(committer, write, DEADLINE_MILLIS);
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.UNAVAILABLE || node.nowMillis() > deadline) {
+                throw e;
+            }
+            return null;
         }
     }
 

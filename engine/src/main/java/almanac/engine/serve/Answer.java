@@ -4,4 +4,9 @@ import almanac.format.Rows;
 import almanac.format.Schema;
 
 /** The reply to a lookup: rows that are exactly the table at {@code version}, from the node {@code copy}. */
-public record Answer(long version, boolean stale, String copy, Schema schema, Rows rows) {}
+public record Answer(long version, boolean stale, String copy, Schema schema, Rows rows) {
+    /** About the memory that it holds. */
+    public long bytes() {
+        return rows.bytes().length + (long) Long.BYTES * rows.spans().length;
+    }
+}

@@ -1,14 +1,9 @@
 package almanac.engine.serve;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
-import almanac.engine.port.MappedFiles;
 import almanac.engine.task.Tasks;
-import almanac.format.Address;
-import almanac.format.CorruptFileException;
-import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.KeyedFile;
@@ -23,7 +18,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -50,12 +44,10 @@ public final class Census {
 
     private final Node node;
     private final Copies copies;
-    private final OpenFiles openFiles;
 
-    Census(Node node, Copies copies, OpenFiles openFiles) {
+    Census(Node node, Copies copies) {
         this.node = node;
         this.copies = copies;
-        this.openFiles = openFiles;
     }
 
     /** The rows of a table, and a sum of their hashes, whichever way its slices are read. */
@@ -76,23 +68,17 @@ public final class Census {
         if (copy == null || view == null || ask.depth() == Depth.VERSION) {
             return new Report(view == null ? 0 : view.version(), 0, 0);
         }
-        List<FileRef> held = copy.files.keySet().stream()
-                .filter(file -> file.address() instanceof Address.Stored)
-                .toList();
-        held.forEach(file -> openFiles.acquire(file, MappedFiles.Route.STORE));
-        try {
-            List<OpenLayer> layers = view.layers();
-            return ask.depth() == Depth.ROWS
-                    ? new Report(view.version(), count(copy, view.hash(), layers), 0)
-                    : digest(node, view.version(), bitsFor(layers), slice -> () -> cursor(layers, view.hash(), slice));
-        } catch (CorruptFileException | CompletionException unreadable) {
-            // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
-            copies.reportDamage(copy, view);
-            throw ErrorCode.UNAVAILABLE.because(
-                    "The copy on " + node.id() + " is damaged, and is being loaded again. Try again.");
-        } finally {
-            held.forEach(openFiles::release);
-        }
+        List<OpenLayer> layers = view.layers();
+        return copies.keepingFiles(
+                copy,
+                view,
+                () -> ask.depth() == Depth.ROWS
+                        ? new Report(view.version(), count(copy, view.hash(), layers), 0)
+                        : digest(
+                                node,
+                                view.version(),
+                                bitsFor(layers),
+                                slice -> () -> cursor(layers, view.hash(), slice)));
     }
 
     /** What a layer adds depends only on the rows below it, which no compaction changes; so each is counted once. */

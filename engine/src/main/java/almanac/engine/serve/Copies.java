@@ -2,6 +2,7 @@ package almanac.engine.serve;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Placement;
@@ -11,6 +12,9 @@ import almanac.engine.port.MappedFiles;
 import almanac.engine.storage.Damage;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
+import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
 import almanac.format.TableView;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,10 +30,12 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +92,7 @@ public final class Copies {
     public void start() {
         node.catalog().onChange(this::changed);
         node.calls().answer(Staging.Stage.class, this::stage);
-        node.calls().answer(Census.Ask.class, new Census(node, this, openFiles)::answer);
+        node.calls().answer(Census.Ask.class, new Census(node, this)::answer);
         node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
         Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);
         Tasks.repeat(node.scheduler(), "staged files", RETRY_MILLIS, this::tidy);
@@ -125,6 +131,24 @@ public final class Copies {
     void reportDamage(Copy copy, TableView view) {
         if (view.equals(copy.view)) {
             failedReads.add(copy.name);
+        }
+    }
+
+    /** Reads a copy's present view at length, on other threads, while edits may bring the next. */
+    <T> T keepingFiles(Copy copy, TableView view, Supplier<T> read) {
+        List<FileRef> held = copy.files.keySet().stream()
+                .filter(file -> file.address() instanceof Address.Stored)
+                .toList();
+        held.forEach(file -> openFiles.acquire(file, MappedFiles.Route.STORE));
+        try {
+            return read.get();
+        } catch (CorruptFileException | CompletionException unreadable) {
+            // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
+            reportDamage(copy, view);
+            throw ErrorCode.UNAVAILABLE.because(
+                    "The copy on " + node.id() + " is damaged, and is being loaded again. Try again.");
+        } finally {
+            held.forEach(openFiles::release);
         }
     }
 

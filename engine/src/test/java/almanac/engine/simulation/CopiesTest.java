@@ -46,8 +46,7 @@ class CopiesTest {
             Lookups.Lookup withToken = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 3, 2000);
             assertRefused(
                     ErrorCode.VERSION_NOT_REACHED,
-                    () -> scene.outside.await(
-                            away.serve(engine -> engine.lookups().lookup(withToken))));
+                    () -> scene.outside.await(away.serve(engine -> Readers.lookUp(engine, withToken))));
             scene.reconnect(away);
             scene.awaitCopy(away);
             assertThat(Scene.copy(away, "k0").rows().cells(0)).containsExactly("3");
@@ -67,7 +66,7 @@ class CopiesTest {
             }
             Keys all = Keys.of(IntStream.range(0, 40).mapToObj(row -> "k" + row).toList());
             Answer elsewhere = scene.outside.await(
-                    damaged.serve(engine -> engine.lookups().lookup(new Lookups.Lookup(TABLE, all, 2, 2000))));
+                    damaged.serve(engine -> Readers.lookUp(engine, new Lookups.Lookup(TABLE, all, 2, 2000))));
             assertThat(elsewhere.copy()).isNotEqualTo(damaged.id);
             scene.cluster.within(
                     1000, "it answers again", () -> damaged.engine.lookups().tryHere(TABLE, all, 2) != null);
@@ -133,7 +132,7 @@ class CopiesTest {
             scene.put("k0", "a=2");
             Lookups.Lookup any = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);
             LongSupplier version = () -> scene.outside
-                    .await(restarted.serve(engine -> engine.lookups().lookup(any)))
+                    .await(restarted.serve(engine -> Readers.lookUp(engine, any)))
                     .version();
             scene.outside.sleep(100);
             assertThat(version.getAsLong()).isEqualTo(2);
@@ -170,7 +169,7 @@ class CopiesTest {
                     .isEqualTo(1);
             Lookups.Lookup any = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);
             assertThat(scene.outside
-                            .await(leaving.serve(engine -> engine.lookups().lookup(any)))
+                            .await(leaving.serve(engine -> Readers.lookUp(engine, any)))
                             .version())
                     .isEqualTo(2);
         });

@@ -3,7 +3,6 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
-import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.AlmanacException;
@@ -14,11 +13,7 @@ import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.quota.Limit;
-import almanac.engine.serve.Answer;
-import almanac.engine.serve.Lookups;
 import almanac.engine.upload.UploadResult;
-import almanac.format.Keys;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FairnessTest {
-    private static final TableName OTHER = new TableName("other", "prices");
-    private static final Keys KEY = Keys.of(List.of("k0"));
+    static final TableName OTHER = new TableName("other", "prices");
 
     @Test
     void editsPastTheRateWaitWhileOtherTenantsDoNot() {
@@ -65,79 +59,6 @@ class FairnessTest {
                     assertThat(Scene.copy(serving, "k0")).isNotNull();
                 }
             }
-        });
-    }
-
-    @Test
-    void oneTenantFillsOnlyHalfOfACommitter() {
-        Scene.small(scene -> {
-            scene.cluster.machine("commit-2").crash();
-            makeTables(scene);
-            Network.Hold packs = scene.network.holdRequests(starting("put "));
-            // Over many tables, since each has a smaller bound of its own.
-            String cell = "a=" + "x".repeat(1_000_000);
-            List<CompletableFuture<Long>> flood = all(
-                    70, index -> scene.start(scene.edit(new TableName("acme", "t" + index), Edit.Op.PUT, "k", cell)));
-            scene.outside.sleep(200);
-            CompletableFuture<Long> other = scene.start(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
-            scene.outside.sleep(200);
-            assertThat(throttled(flood)).isEqualTo(70 - Math.ceilDiv(64 << 20, 1_001_200));
-            packs.release();
-            assertThat(scene.outside.await(other)).isEqualTo(2);
-        });
-    }
-
-    @Test
-    void oneTenantFillsOnlyHalfOfTheEditsThatANodeHasInFlight() {
-        Scene.small(scene -> {
-            makeTables(scene);
-            Network.Hold writes = scene.network.holdRequests(starting("Write"));
-            Ask edit = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
-            List<CompletableFuture<Long>> flood = all(20_010, _ -> scene.start(edit));
-            scene.outside.sleep(10);
-            writes.stop();
-            assertThat(throttled(flood)).isEqualTo(10);
-            assertThat(scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"))).isEqualTo(2);
-        });
-    }
-
-    @Test
-    void oneTenantFillsOnlyHalfOfTheWaitingLookups() {
-        Scene.small(scene -> {
-            makeTables(scene);
-            scene.front = holder(scene, TABLE);
-            List<CompletableFuture<Answer>> flood = all(10_010, _ -> lookUp(scene, TABLE, 2));
-            scene.outside.sleep(100);
-            assertThat(throttled(flood)).isEqualTo(10);
-            CompletableFuture<Answer> other = lookUp(scene, OTHER, 2);
-            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
-            assertThat(scene.outside.await(other).version()).isEqualTo(2);
-            scene.outside.sleep(Lookups.MAX_WAIT_MILLIS);
-            assertThat(scene.outside.await(lookUp(scene, TABLE, 1)).version()).isEqualTo(1);
-        });
-    }
-
-    @Test
-    void largeLookupsThatWaitedCannotAllBeAnsweredAtOnceButSmallOnesCan() {
-        Scene.small(scene -> {
-            makeTables(scene);
-            limit(scene, Limit.KEYS_PER_SECOND, 1_000_000);
-            long version = scene.put("large", "a=" + "x".repeat(100_000));
-            scene.front = holder(scene, TABLE);
-            Lookups.Lookup large = new Lookups.Lookup(
-                    TABLE, Keys.of(Collections.nCopies(100, "large")), version + 1, Lookups.MAX_WAIT_MILLIS);
-            List<CompletableFuture<Answer>> flood =
-                    all(20, _ -> scene.front.serve(engine -> engine.lookups().lookup(large)));
-            CompletableFuture<Answer> small = lookUp(scene, TABLE, version + 1);
-            scene.outside.sleep(100);
-            scene.put("k0", "a=2");
-            scene.outside.sleep(1000);
-
-            // The fourth answer of 10 MB overdraws 32 MiB.
-            assertThat(throttled(flood)).isEqualTo(16);
-            assertThat(small).isCompleted();
-            assertThat(scene.call(engine -> engine.lookups().lookup(large)).version())
-                    .isEqualTo(version + 1);
         });
     }
 
@@ -212,7 +133,7 @@ class FairnessTest {
         });
     }
 
-    private static void makeTables(Scene scene) {
+    static void makeTables(Scene scene) {
         for (TableName table : List.of(TABLE, OTHER)) {
             scene.send(scene.upload(table, "", file(1, "1")));
         }
@@ -227,21 +148,16 @@ class FairnessTest {
         });
     }
 
-    private static Machine holder(Scene scene, TableName table) {
+    static Machine holder(Scene scene, TableName table) {
         return scene.cluster.machine(
                 scene.front.engine.node().placement(table).holders().getFirst());
     }
 
-    private static CompletableFuture<Answer> lookUp(Scene scene, TableName table, long minVersion) {
-        Lookups.Lookup lookup = new Lookups.Lookup(table, KEY, minVersion, Lookups.MAX_WAIT_MILLIS);
-        return scene.front.serve(engine -> engine.lookups().lookup(lookup));
-    }
-
-    private static <T> List<T> all(int count, IntFunction<T> start) {
+    static <T> List<T> all(int count, IntFunction<T> start) {
         return IntStream.range(0, count).mapToObj(start).toList();
     }
 
-    private static long throttled(List<? extends CompletableFuture<?>> requests) {
+    static long throttled(List<? extends CompletableFuture<?>> requests) {
         return requests.stream()
                 .filter(request -> request.isCompletedExceptionally()
                         && AlmanacException.unwrap(request.exceptionNow()) instanceof AlmanacException refusal

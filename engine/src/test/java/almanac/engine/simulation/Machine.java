@@ -19,6 +19,8 @@ import java.util.function.Supplier;
 
 /** One node of the cluster, across its crashes. */
 final class Machine {
+    static final long BUDGET_BYTES = 256 << 20;
+
     final String id;
     final Role role;
     final NavigableMap<String, byte[]> files = new TreeMap<>();
@@ -49,7 +51,7 @@ final class Machine {
         life = started;
         disk = role == Role.SERVE ? new FakeDisk(life, store, files) : null;
         sorter = role == Role.BUILD ? new FakeSorter(life, cluster.rowsPerFile) : null;
-        engine = new Engine(node, "admin", sorter, disk);
+        engine = new Engine(node, "admin", BUDGET_BYTES, sorter, disk);
         engine.start();
     }
 

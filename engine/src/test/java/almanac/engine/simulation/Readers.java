@@ -6,8 +6,10 @@ import almanac.engine.Engine;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.Tables;
+import almanac.engine.admit.Charge;
 import almanac.engine.commit.Edit;
 import almanac.engine.history.Reads;
+import almanac.engine.serve.Allowance;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
 import almanac.format.Cells;
@@ -119,10 +121,7 @@ final class Readers {
         Map<String, Long> before = new HashMap<>(shown);
         long startMillis = cluster.world.nowMillis();
         return work.client.once(
-                "lookup",
-                cluster.machines,
-                engine -> engine.lookups().lookup(lookup),
-                checking(ledger, () -> false, answer -> {
+                "lookup", cluster.machines, engine -> lookUp(engine, lookup), checking(ledger, () -> false, answer -> {
                     assertThat(answer.version()).isGreaterThanOrEqualTo(token);
                     check(ledger, keys, answer, before, startMillis);
                 }));
@@ -198,6 +197,14 @@ final class Readers {
                 ledger.now().version(),
                 engine -> HeldEdits.read(engine, ledger.name, onlyClashes, limit),
                 listed -> HeldEdits.check(ledger, firstStep, onlyClashes, listed));
+    }
+
+    /** As a node's ports do it. */
+    static Answer lookUp(Engine engine, Lookups.Lookup lookup) {
+        try (Charge charge = engine.budget().open(lookup.table().tenant())) {
+            Lookups.chargeTask(charge, lookup.keys());
+            return engine.lookups().lookup(lookup, new Allowance(engine.node().scheduler(), charge));
+        }
     }
 
     private CompletableFuture<?> commits(Ledger ledger) {

@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
 import almanac.engine.Problem;
 import almanac.engine.serve.Answer;
 import almanac.format.Cells;
@@ -14,10 +14,11 @@ import almanac.format.Schema;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Writes the replies to lookups as JSON, straight from the stored bytes of their rows. */
 final class AnswerJson {
-    static final int MAX_BYTES = 128 << 20;
 
     private static final byte[][] ESCAPES = new byte[256][];
     private static final byte[] QUOTE = {'"'};
@@ -36,7 +37,7 @@ final class AnswerJson {
     private final Encoder out;
 
     AnswerJson(long expectedBytes) {
-        out = new Encoder((int) Math.min(expectedBytes, 1 << 20));
+        out = new Encoder((int) Math.min(expectedBytes, Limits.LIGHT_BYTES));
     }
 
     /** Near enough to size a buffer, and to tell light work from heavy. */
@@ -45,12 +46,7 @@ final class AnswerJson {
         for (String column : answer.schema().columns()) {
             rowOverhead += column.length() + 6;
         }
-        return 256 + keys.bytes().length + answer.rows().bytes().length + (rowOverhead + 2) * keys.count();
-    }
-
-    static AlmanacException tooLarge() {
-        return ErrorCode.TOO_LARGE.because(
-                "The reply would hold more than " + (MAX_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
+        return 256 + keys.bytes().length + answer.rows().bytes().length + (rowOverhead + 2) * Math.max(1, keys.count());
     }
 
     /** The reply to a GET of one row. */
@@ -67,29 +63,47 @@ final class AnswerJson {
         return json.literal("}").reply(200).with("ETag", Cells.etag(answer.schema(), cells));
     }
 
-    AnswerJson rows(Keys keys, Answer answer) {
+    /** Begins an answer. Each step writes some rows, and says whether more follow. */
+    BooleanSupplier rows(Keys keys, Answer answer) {
         labels(answer);
         literal(",\"rows\":[");
         byte[][] openings = openings(answer.schema());
-        for (int index = 0; index < keys.count(); index++) {
-            if (index > 0) {
-                raw(COMMA);
+        int[] next = {0};
+        return () -> {
+            int end = out.size() + SlicedReply.SLICE_BYTES / 4;
+            int index = next[0];
+            for (; index < keys.count() && out.size() < end; index++) {
+                if (index > 0) {
+                    raw(COMMA);
+                }
+                if (answer.rows().found(index)) {
+                    row(openings, keys, answer, index);
+                } else {
+                    raw(NULL);
+                }
             }
-            if (answer.rows().found(index)) {
-                row(openings, keys, answer, index);
-            } else {
-                raw(NULL);
+            next[0] = index;
+            if (index == keys.count()) {
+                literal("]}");
             }
-            if (out.size() > MAX_BYTES) {
-                throw tooLarge();
-            }
-        }
-        return literal("]}");
+            return index < keys.count();
+        };
     }
 
-    AnswerJson error(Problem problem) {
+    /** Takes the steps here and now if they write little, and else on workers. */
+    CompletableFuture<Reply> send(Exchange exchange, long expectedBytes, BooleanSupplier step) {
+        if (expectedBytes > Limits.LIGHT_BYTES) {
+            return SlicedReply.send(exchange, expectedBytes, out, step);
+        }
+        boolean more = true;
+        while (more) {
+            more = step.getAsBoolean();
+        }
+        return CompletableFuture.completedFuture(reply(200));
+    }
+
+    void error(Problem problem) {
         raw(Reply.error(problem).body());
-        return this;
     }
 
     AnswerJson literal(String json) {
@@ -97,7 +111,7 @@ final class AnswerJson {
         return this;
     }
 
-    Reply reply(int status) {
+    private Reply reply(int status) {
         return new Reply(status, Reply.JSON_TYPE, Map.of(), out.array(), out.size());
     }
 

@@ -3,11 +3,14 @@ package almanac.server.http;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
+import almanac.engine.admit.Charge;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -17,6 +20,7 @@ import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +30,13 @@ import org.jspecify.annotations.Nullable;
  * called; other threads may read its path, options and grant.
  */
 final class Exchange {
-    /** Parsing or rendering this much holds an event loop up for well under a millisecond. */
-    static final int LIGHT_BYTES = 64 << 10;
+    /** About what a request and its task hold, apart from its body and its answer. */
+    static final int REQUEST_BYTES = 8 << 10;
+
+    /** Parsing this much holds an event loop up for well under a millisecond. */
+    private static final int LIGHT_JSON_BYTES = 64 << 10;
+    /** A slice of a stream is megabytes, so its reader gets this many stall timeouts. */
+    private static final int STALLS_PER_SLICE = 10;
 
     private static final CharSequence IDEMPOTENCY_KEY = HttpHeaders.createOptimized("idempotency-key");
     private static final CharSequence TYPE_OPTIONS = HttpHeaders.createOptimized("x-content-type-options");
@@ -43,6 +52,7 @@ final class Exchange {
     private final Thread loop = Thread.currentThread();
     private Routes.@Nullable Entry entry;
     private @Nullable Grant grant;
+    private @Nullable Charge charge;
     private Fields options = Fields.NONE;
     private Runnable cleanUp = () -> {};
     private boolean bodyInvited;
@@ -60,6 +70,33 @@ final class Exchange {
 
     void setGrant(Grant found) {
         grant = found;
+    }
+
+    /** Throws 429 unless the tenant's share has room for one more request. */
+    void chargeTo(String tenant) {
+        charge = capacity.budget().charge(tenant, REQUEST_BYTES);
+    }
+
+    /** All that the request holds, until its reply has left. */
+    Charge charge() {
+        return requireNonNull(charge);
+    }
+
+    /** Adds to the charge, waiting a little if there is no room. After a wait it completes on the loop. Any thread. */
+    CompletableFuture<Boolean> hold(long bytes) {
+        if (charge().tryAdd(bytes)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return capacity.run(() -> {
+                    charge().awaitInTurn(bytes);
+                    return true;
+                })
+                .whenCompleteAsync((_, _) -> {}, this::onLoop);
+    }
+
+    /** Runs a task in its turn among the tenant's heavy work. Any thread. */
+    <T> CompletableFuture<T> inTurn(Supplier<T> task) {
+        return capacity.run(() -> capacity.budget().inTurn(charge().tenant(), task));
     }
 
     void readOptions() {
@@ -120,10 +157,21 @@ final class Exchange {
     /** Reads the body as JSON. {@code handler} runs on the event loop if the body is small, and else on a worker. */
     CompletableFuture<Reply> withJson(Function<@Nullable Object, CompletableFuture<Reply>> handler) {
         return JsonBody.read(this)
-                .thenCompose(body -> body.length <= LIGHT_BYTES
-                        ? handler.apply(StrictJson.parse(body))
-                        : CompletableFuture.supplyAsync(() -> StrictJson.parse(body), capacity.workers())
-                                .thenComposeAsync(handler, capacity.workers()));
+                .thenCompose(body -> body.length() <= LIGHT_JSON_BYTES
+                        ? handler.apply(StrictJson.parse(body.join()))
+                        : capacity.run(() -> parseHeavy(body, handler)).thenCompose(reply -> reply));
+    }
+
+    private CompletableFuture<Reply> parseHeavy(
+            JsonBody body, Function<@Nullable Object, CompletableFuture<Reply>> handler) {
+        byte[] bytes = capacity.compute(body::join);
+        long more = capacity.compute(() -> StrictJson.bytesToHold(bytes)) - body.chargedBytes();
+        if (more > 0) {
+            charge().await(more);
+        } else {
+            charge().giveBack(-more);
+        }
+        return capacity.compute(() -> handler.apply(StrictJson.parse(bytes)));
     }
 
     /** Reads a body that is a JSON object, whose fields are among {@code known}. */
@@ -180,11 +228,26 @@ final class Exchange {
         return response;
     }
 
+    /** Sends a slice of a streamed reply, and completes on the loop once the socket has taken it. */
+    CompletableFuture<Void> write(byte[] bytes, int length) {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        Future.succeededFuture()
+                .compose(_ -> request.response().write(wrap(bytes, length)))
+                .timeout(STALLS_PER_SLICE * capacity.stallMillis(), TimeUnit.MILLISECONDS)
+                .onSuccess(_ -> onLoop(() -> written.complete(null)))
+                .onFailure(_ -> written.completeExceptionally(
+                        ErrorCode.REQUEST_TIMEOUT.because("The reply was not read. Ask for it again.")));
+        return written;
+    }
+
     /** Ends the exchange, and returns its status. An error after a stream has begun aborts the stream. */
     int finish(Reply reply) {
         cleanUp.run();
         HttpServerResponse response = request.response();
         boolean streamed = reply.status() == Reply.STREAMED.status();
+        if (charge != null && (streamed || response.headWritten() || response.closed())) {
+            charge.close();
+        }
         if (!streamed && response.headWritten()) {
             response.reset(Drain.ABORTED);
             return reply.status();
@@ -192,10 +255,20 @@ final class Exchange {
         if (!streamed && !response.closed()) {
             startReply(reply.status(), reply.contentType());
             reply.headers().forEach(response::putHeader);
-            response.end(wrap(reply.body(), reply.length()));
+            keepChargedUntil(response.end(wrap(reply.body(), reply.length())), reply.length());
         }
         Drain.restOf(this, grant != null);
         return streamed ? response.getStatusCode() : reply.status();
+    }
+
+    private void keepChargedUntil(Future<Void> sent, int replyBytes) {
+        Charge held = charge;
+        if (held != null) {
+            if (replyBytes > REQUEST_BYTES || held.bytes() > 2 * REQUEST_BYTES) {
+                held.force(replyBytes - held.bytes());
+            }
+            sent.onComplete((_, _) -> held.close());
+        }
     }
 
     /** A buffer over the array itself, not a copy. */

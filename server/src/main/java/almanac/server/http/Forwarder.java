@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
@@ -15,7 +16,10 @@ import java.util.function.Supplier;
 
 /** Gets a request to its table's builder. Connections to builders have event loops of their own. */
 final class Forwarder {
-    private static final int MAX_CONNECTIONS_PER_BUILDER = 4096;
+    /** Fewer than a machine has ports for. Each costs that part of the budget, so tenants share them as they do memory. */
+    private static final int MAX_CONNECTIONS = 16_384;
+
+    private static final int CONNECTION_BYTES = 16 << 10;
     private static final int CONNECT_ATTEMPTS = 8;
     private static final long RECONNECT_MILLIS = 250;
 
@@ -31,9 +35,7 @@ final class Forwarder {
         client = PeerNetwork.eventLoops(2)
                 .createHttpClient(
                         network.clientOptions().setMaxChunkSize(256 << 10).setKeepAliveTimeout(20),
-                        new PoolOptions()
-                                .setHttp1MaxSize(MAX_CONNECTIONS_PER_BUILDER)
-                                .setMaxWaitQueueSize(MAX_CONNECTIONS_PER_BUILDER));
+                        new PoolOptions().setHttp1MaxSize(MAX_CONNECTIONS).setMaxWaitQueueSize(MAX_CONNECTIONS));
     }
 
     /** {@code here} answers the request if this node turns out to be the builder. */
@@ -42,6 +44,11 @@ final class Forwarder {
             throw ErrorCode.UNAVAILABLE.because(
                     "Nodes disagree about which of them build. Give them all the same cluster.json.");
         }
+        exchange.charge()
+                .add(Math.clamp(
+                        engine.budget().bytes() / MAX_CONNECTIONS,
+                        CONNECTION_BYTES,
+                        Limits.LIGHT_BYTES - Exchange.REQUEST_BYTES));
         exchange.request.pause();
         return attempt(exchange, here, CONNECT_ATTEMPTS);
     }

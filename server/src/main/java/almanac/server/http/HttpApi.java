@@ -9,6 +9,8 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.access.Grant;
 import almanac.engine.access.Grant.Access;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
     private static final String BEARER = "Bearer ";
+    /** The share of requests that aren't tenants' own, such as for the status. */
+    private static final String OPERATOR = "(operator)";
+
     private static final int MAX_LINE_BYTES = 16 << 10;
     private static final int MAX_HEADER_BYTES = 32 << 10;
 
@@ -165,8 +170,10 @@ public final class HttpApi {
         if (known != null) {
             return admit(exchange, entry, known);
         }
+        Charge checking = engine.budget().charge(Budget.STRANGERS, Exchange.REQUEST_BYTES);
         exchange.request.pause();
         return capacity.run(() -> engine.tokens().authenticate(token))
+                .whenComplete((_, _) -> checking.close())
                 .thenComposeAsync(grant -> admit(exchange, entry, grant), exchange::onLoop);
     }
 
@@ -184,6 +191,12 @@ public final class HttpApi {
             case METRICS -> grant.require("", Access.METRICS);
             case ADMIN -> grant.require("", Access.ADMIN);
         }
+        exchange.chargeTo(
+                switch (route.guard()) {
+                    case READ, WRITE -> exchange.path("{tenant}");
+                    case ANY_TOKEN -> requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS);
+                    default -> OPERATOR;
+                });
         exchange.readOptions();
         HistoryRoutes.refuseUnframedExport(route, exchange.request);
         if (route.guard() == Route.Guard.WRITE) {

@@ -9,41 +9,74 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Gathers a JSON body, within limits on its size, on its pace and on the memory of all such bodies. */
+/** Gathers a JSON body, within limits on its size and its pace. It is charged before it is read. */
 final class JsonBody {
     /** A body must grow by this much in each stall timeout, so that a trickle can't hold its memory for ever. */
     private static final int LEAST_PROGRESS_BYTES = 16 << 10;
 
+    /** Until its values are counted, a body is taken to need this many times its size. */
+    private static final int USUAL_GROWTH = 12;
+
     private final Exchange exchange;
-    private final CompletableFuture<byte[]> whole = new CompletableFuture<>();
+    private final CompletableFuture<JsonBody> whole = new CompletableFuture<>();
     private final List<Buffer> chunks = new ArrayList<>(1);
     private int bytes;
     private int bytesAtLastCheck;
-    private long heldBytes;
+    private long chargedBytes;
     private long timer;
 
     private JsonBody(Exchange exchange) {
         this.exchange = exchange;
     }
 
-    static CompletableFuture<byte[]> read(Exchange exchange) {
+    static CompletableFuture<JsonBody> read(Exchange exchange) {
         if (exchange.contentLength() > Limits.JSON_BYTES) {
             throw tooLarge();
         }
         if (CsvRequest.compression(exchange) != Encoding.Compression.NONE) {
             throw ErrorCode.INVALID_REQUEST.because("Only CSV may be compressed. Send JSON as it is.");
         }
-        return new JsonBody(exchange).start();
+        JsonBody body = new JsonBody(exchange);
+        body.chargedBytes = body.estimate(Math.max(0, exchange.contentLength()));
+        if (body.chargedBytes == 0 || exchange.charge().tryAdd(body.chargedBytes)) {
+            return body.start();
+        }
+        exchange.request.pause();
+        return exchange.hold(body.chargedBytes).thenCompose(_ -> body.start());
     }
 
-    private CompletableFuture<byte[]> start() {
+    int length() {
+        return bytes;
+    }
+
+    long chargedBytes() {
+        return chargedBytes;
+    }
+
+    /** Once, on any thread. */
+    byte[] join() {
+        byte[] body = new byte[bytes];
+        int position = 0;
+        for (Buffer chunk : chunks) {
+            chunk.getBytes(body, position);
+            position += chunk.length();
+        }
+        chunks.clear();
+        return body;
+    }
+
+    private long estimate(long length) {
+        return Math.min(USUAL_GROWTH * length, exchange.capacity.budget().bytes() / 2);
+    }
+
+    private CompletableFuture<JsonBody> start() {
         timer = exchange.context.owner().setPeriodic(exchange.capacity.stallMillis(), _ -> checkProgress());
         exchange.onReply(this::release);
         exchange.inviteBody();
         exchange.request
                 .handler(this::add)
                 .exceptionHandler(_ -> whole.completeExceptionally(StreamedBody.cut()))
-                .endHandler(_ -> end())
+                .endHandler(_ -> whole.complete(this))
                 .resume();
         return whole;
     }
@@ -55,28 +88,16 @@ final class JsonBody {
         bytes += chunk.length();
         if (bytes > Limits.JSON_BYTES) {
             whole.completeExceptionally(tooLarge());
-        } else if (bytes <= Exchange.LIGHT_BYTES) {
-            chunks.add(chunk);
-        } else if (exchange.capacity.tryHoldBody(exchange.grant(), chunk.length())) {
-            heldBytes += chunk.length();
-            chunks.add(chunk);
-        } else {
-            whole.completeExceptionally(Capacity.busy());
-        }
-    }
-
-    private void end() {
-        if (whole.isDone()) {
             return;
         }
-        byte[] body = new byte[bytes];
-        int position = 0;
-        for (Buffer chunk : chunks) {
-            chunk.getBytes(body, position);
-            position += chunk.length();
+        // Only a body of undeclared length grows past its charge.
+        long more = estimate(bytes) - chargedBytes;
+        if (more > 0 && !exchange.charge().tryAdd(more)) {
+            whole.completeExceptionally(exchange.capacity.budget().refusal());
+            return;
         }
-        chunks.clear();
-        whole.complete(body);
+        chargedBytes += Math.max(0, more);
+        chunks.add(chunk);
     }
 
     private void checkProgress() {
@@ -89,9 +110,6 @@ final class JsonBody {
     private void release() {
         exchange.context.owner().cancelTimer(timer);
         chunks.clear();
-        if (heldBytes > 0) {
-            exchange.capacity.releaseBody(exchange.grant(), heldBytes);
-        }
     }
 
     private static AlmanacException tooLarge() {

@@ -35,6 +35,9 @@ final class Relay {
     private static final List<String> REPLY_HEADERS =
             List.of("Content-Length", "Content-Disposition", "Almanac-Version", "Retry-After", "WWW-Authenticate");
 
+    /** The most that a flow holds: what it has yet to send, and what its paused source has read. */
+    private static final long FLOW_BYTES = 4 << 20;
+
     private final Exchange exchange;
     private final HttpClientRequest onward;
     private final String builder;
@@ -45,6 +48,7 @@ final class Relay {
     private volatile boolean receivedWhole;
 
     private int silentChecks;
+    private long chargedBytes;
 
     Relay(Exchange exchange, HttpClientRequest onward, String builder, BooleanSupplier builderIsLive) {
         this.exchange = exchange;
@@ -86,7 +90,7 @@ final class Relay {
                         done.completeExceptionally(StreamedBody.cut());
                     }
                 })
-                .handler(paced(request, onward, () -> !request.isEnded()))
+                .handler(charged(paced(request, onward, () -> !request.isEnded())))
                 .endHandler(_ -> {
                     // Once it is done, chunks are dropped. An end after that would pass for a whole file, or give the
                     // pool a connection on which the builder still awaits the rest.
@@ -104,6 +108,12 @@ final class Relay {
             done.completeExceptionally(StreamedBody.cut());
             return;
         }
+        String length = reply.getHeader(HttpHeaders.CONTENT_LENGTH);
+        long bytes = length == null ? FLOW_BYTES : Math.min(Long.parseLong(length), FLOW_BYTES);
+        if (bytes > Exchange.REQUEST_BYTES && !exchange.charge().tryAdd(bytes)) {
+            done.completeExceptionally(exchange.capacity.budget().refusal());
+            return;
+        }
         String contentType = requireNonNullElse(reply.getHeader(HttpHeaders.CONTENT_TYPE), Reply.JSON_TYPE);
         HttpServerResponse response = exchange.startReply(reply.statusCode(), contentType);
         copy(REPLY_HEADERS, reply.headers(), response.headers());
@@ -118,6 +128,18 @@ final class Relay {
                 done.complete(Reply.STREAMED);
             }
         });
+    }
+
+    /** A body's length may be unknown, so it is charged as it begins to pass. */
+    private Handler<Buffer> charged(Handler<Buffer> next) {
+        return chunk -> {
+            long more = Math.min(chunk.length(), FLOW_BYTES - chargedBytes);
+            chargedBytes += more;
+            if (more > 0 && !exchange.charge().tryAdd(more)) {
+                done.completeExceptionally(exchange.capacity.budget().refusal());
+            }
+            next.handle(chunk);
+        };
     }
 
     private Handler<Buffer> paced(ReadStream<Buffer> from, WriteStream<Buffer> to, BooleanSupplier hasMore) {

@@ -22,6 +22,7 @@ import tools.jackson.core.json.JsonFactory;
  */
 final class StrictJson {
     private static final int MAX_DEPTH = 8;
+    private static final int VALUE_BYTES = 120;
     private static final int MAX_ITEMS = Math.max(Limits.KEYS_PER_LOOKUP, Limits.EDITS_PER_BATCH);
 
     /** Empty arrays and objects take 3 bytes to send, and many times that to hold. */
@@ -41,6 +42,22 @@ final class StrictJson {
 
     private StrictJson(JsonParser parser) {
         this.parser = parser;
+    }
+
+    /** About the most memory that a body takes: as bytes, as text, as values, and as a message to another node. */
+    static long bytesToHold(byte[] body) {
+        long values = 1;
+        boolean inString = false;
+        for (int at = 0; at < body.length; at++) {
+            if (body[at] == '"') {
+                inString = !inString;
+            } else if (body[at] == '\\') {
+                at++;
+            } else if (!inString && (body[at] == ',' || body[at] == '{' || body[at] == '[')) {
+                values++;
+            }
+        }
+        return 4L * body.length + VALUE_BYTES * values;
     }
 
     /** An empty body reads as null. */

@@ -2,10 +2,13 @@ package almanac.server.node;
 
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.admit.Charge;
 import almanac.engine.port.Peers;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -17,11 +20,13 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the engine's calls between nodes, as HTTP/2 streams on one connection to each. */
@@ -73,11 +78,30 @@ final class HttpPeers implements Peers {
         }
         Context loop = Vertx.currentContext();
         request.body()
-                .compose(body -> io.vertx.core.Future.fromCompletionStage(engine.receive(body.getBytes()), loop))
-                .onSuccess(reply -> request.response().end(Buffer.buffer(reply)))
+                .compose(body -> counting(
+                        engine,
+                        body.length(),
+                        () -> io.vertx.core.Future.fromCompletionStage(engine.receive(body.getBytes()), loop)))
+                .onSuccess(reply ->
+                        counting(engine, reply.length, () -> request.response().end(wrap(reply))))
                 .onFailure(_ -> request.response()
                         .setStatusCode(ErrorCode.UNAVAILABLE.status())
                         .end());
+    }
+
+    /** A heavy message is in memory before anyone knows whose it is, and after. It leaves that much less room. */
+    private static <T> io.vertx.core.Future<T> counting(
+            Engine engine, int bytes, Supplier<io.vertx.core.Future<T>> work) {
+        if (bytes <= Limits.LIGHT_BYTES) {
+            return work.get();
+        }
+        Charge charge = engine.budget().open("(nodes)");
+        charge.force(bytes);
+        return io.vertx.core.Future.succeededFuture().compose(_ -> work.get()).onComplete(_ -> charge.close());
+    }
+
+    private static Buffer wrap(byte[] bytes) {
+        return BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
     }
 
     @Override
@@ -102,7 +126,7 @@ final class HttpPeers implements Peers {
             dropIfSilent(link);
         });
         // Without a handler, Vert.x logs an error for a request that is cut before it is all sent.
-        opening.compose(request -> request.exceptionHandler(_ -> {}).send(Buffer.buffer(message)))
+        opening.compose(request -> request.exceptionHandler(_ -> {}).send(wrap(message)))
                 .compose(response ->
                         response.body().map(body -> response.statusCode() == 200 && reply.complete(body.getBytes())))
                 .onComplete(done -> {

@@ -122,7 +122,9 @@ public final class RunningNode implements AutoCloseable {
                         Math.clamp(Math.ceilDiv(cores / 4, servingHere), cluster.spansHosts() ? 4 : 2, 6),
                         Trash.bytesPerSecond(cluster))
                 : null;
-        Engine engine = new Engine(shared, cluster.adminToken(), sorter, disk);
+        // The sorter and the cache have parts of the heap to themselves, and the collector needs room to work in.
+        long budgetBytes = Runtime.getRuntime().maxMemory() / (sorter == null ? 3 : 4);
+        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, sorter, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, sorter), scheduler.troubles()));
         NodeStatus status = new NodeStatus(roster, self, engine, folders, identity, pointerService, storeService);
         identity.start(scheduler.troubles());

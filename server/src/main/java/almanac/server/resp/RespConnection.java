@@ -3,8 +3,7 @@ package almanac.server.resp;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
+import almanac.engine.admit.Charge;
 import almanac.engine.serve.Answer;
 import almanac.format.Keys;
 import almanac.server.http.Failures;
@@ -15,7 +14,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -28,48 +26,43 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a connection's commands and sends their replies in order, with one flush for each {@link Turn}. Commands behind one that
- * waits still run, up to a bound; at that bound, or when the client doesn't read, the connection stops reading.
+ * waits still run, up to a bound; at that bound, or when the client doesn't read, the connection stops reading. What its
+ * buffers hold between turns is charged to its token's tenant, and it is ended if they grow past that one's share.
  */
 final class RespConnection extends ChannelInboundHandlerAdapter {
-    private static final int MAX_QUEUED_REPLIES = 256;
-    private static final int MAX_AWAITED_KEYS = Limits.KEYS_PER_LOOKUP;
-    private static final int MAX_QUEUED_BYTES = 4 << 20;
-    /** Lookups that were already waiting are refused past this. Netty counts a TLS connection's unsent bytes in an int. */
-    private static final int MAX_UNSENT_BYTES = 256 << 20;
+    /** Buffers are charged in steps of this much, so that most connections never are. */
+    private static final int CHARGE_STEP_BYTES = 16 << 10;
 
-    private static final int WRITE_BYTES = 128 << 10;
-
-    /** A client gets between one and two of these to send its token, and to finish a command that it has begun. */
+    /** A client gets between one and two of these to send its token, to finish a command, and to read on. */
     private static final long STALL_SECONDS = 30;
 
     private static final long LINGER_SECONDS = 10;
 
-    /** A place in the order of replies. It is empty while its command waits. */
-    private static final class Slot {
-        @Nullable
-        ByteBuf reply;
-    }
-
     private final RespParser parser = new RespParser();
-    private final Deque<Slot> queue = new ArrayDeque<>();
+    /** Commands that were read, and then found no room. They come before the parser's. */
+    private final Deque<Supplier<Session.@Nullable Later>> putOff = new ArrayDeque<>(0);
+
+    private final Replies replies;
     private final Session session;
     private final Turn turn;
     private final RespWriter out;
     private final Channel channel;
-    private final Unread<RespConnection> unread;
+
     private @Nullable ScheduledFuture<?> stallCheck;
-    private int awaitedKeys;
-    private long queuedBytes;
-    private boolean noted;
-    private boolean heldUp;
+    private @Nullable Charge charge;
+    /** Whether the socket has taken nothing of the unsent replies since the last check. */
+    private boolean stuck;
+    /** Whether the parser's command has yet to run. */
+    private boolean commandWaits;
+
     private boolean ending;
     private boolean ended;
     private boolean inputEnded;
     private boolean awaitsTurn;
     private boolean suspect;
 
-    RespConnection(Session session, Turn turn, Channel channel, Unread<RespConnection> unread) {
-        this.unread = unread;
+    RespConnection(Session session, Turn turn, Channel channel) {
+        this.replies = new Replies(channel, turn.out);
         this.session = session;
         this.turn = turn;
         this.out = turn.out;
@@ -78,7 +71,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 1 << 20));
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         stallCheck = channel.eventLoop()
                 .scheduleWithFixedDelay(() -> checkStall(), STALL_SECONDS, STALL_SECONDS, TimeUnit.SECONDS);
@@ -115,7 +108,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
-            resumeSoon();
+            stuck = false;
+            resumeAfterOthers();
         }
     }
 
@@ -123,13 +117,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         requireNonNull(stallCheck).cancel(false);
-        for (Slot slot : queue) {
-            if (slot.reply != null) {
-                slot.reply.release();
-            }
+        replies.discard();
+        putOff.clear();
+        if (charge != null) {
+            charge.close();
         }
-        queue.clear();
-        unread.note(this, 0);
         context.fireChannelInactive();
     }
 
@@ -141,15 +133,30 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Its last lookups may be left among those gathered. */
     void runCommands() {
         awaitsTurn = false;
-        session.checkToken();
-        while (!ending && hasRoom() && nextCommand()) {
-            suspect &= !session.hasToken();
-            if (!parser.is(0, "LOOKUP") || !gather()) {
-                turn.answerGathered();
-                reply(() -> session.execute(parser));
-                ending = session.hasQuit();
+        if (!replies.isEmpty()) {
+            turn.lendWriterTo(null);
+            if (replies.sendReady()) {
+                resumeAfterOthers();
             }
         }
+        session.checkToken();
+        while (!putOff.isEmpty() && replies.hasRoom()) {
+            reply(putOff.remove());
+        }
+        while (!ending && isKeepingUp() && (commandWaits || nextCommand())) {
+            suspect &= !session.hasToken();
+            boolean looksUp = parser.is(0, "LOOKUP");
+            commandWaits = !looksUp || !gather();
+            if (commandWaits) {
+                turn.answerGathered();
+                runUnlessBehind(looksUp);
+            }
+        }
+    }
+
+    /** Whether a command may run now. */
+    boolean isKeepingUp() {
+        return putOff.isEmpty() && replies.hasRoom();
     }
 
     void answer(Keys keys, int first, int count, Answer answer) {
@@ -159,50 +166,29 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     void answerAlone(int lookup) {
-        reply(() -> session.answer(turn.gathered, lookup));
+        runOrPutOff(session.alone(turn.gathered, lookup));
     }
 
     void close() {
         channel.close();
     }
 
-    /** Ends the connection, unless its client has caught up meanwhile. Any thread. */
-    void shed() {
-        if (channel.eventLoop().inEventLoop()) {
-            closeIfBehind();
+    private void runUnlessBehind(boolean looksUp) {
+        if (isKeepingUp()) {
+            commandWaits = false;
+            if (!looksUp || !gather()) {
+                reply(() -> session.execute(parser));
+                ending = session.hasQuit();
+            }
+        }
+    }
+
+    private void runOrPutOff(Supplier<Session.@Nullable Later> command) {
+        if (isKeepingUp()) {
+            reply(command);
         } else {
-            channel.eventLoop().execute(this::closeIfBehind);
+            putOff.add(command);
         }
-    }
-
-    /** Past the handlers of Vert.x and TLS, whose close waits for the client to read. */
-    private void closeIfBehind() {
-        if (unreadBytes() > 0) {
-            ending = true;
-            channel.pipeline().firstContext().close();
-        }
-    }
-
-    private long unreadBytes() {
-        ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-        return unsent == null ? 0 : queuedBytes + unsent.totalPendingWriteBytes();
-    }
-
-    /** A connection whose replies are small and leave at once never takes the shared lock. */
-    private void noteUnread() {
-        long bytes = unreadBytes();
-        if (bytes > 0 || noted) {
-            noted = bytes > 0;
-            unread.note(this, bytes);
-        }
-    }
-
-    private boolean hasRoom() {
-        return !heldUp
-                && queue.size() < MAX_QUEUED_REPLIES
-                && awaitedKeys < MAX_AWAITED_KEYS
-                && queuedBytes < MAX_QUEUED_BYTES
-                && channel.isWritable();
     }
 
     private boolean nextCommand() {
@@ -212,18 +198,15 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             return more;
         } catch (AlmanacException unreadable) {
             turn.answerGathered();
-            turn.lendWriterTo(this);
-            out.error(unreadable.problem());
+            runOrPutOff(() -> {
+                throw unreadable;
+            });
             ending = true;
             return false;
         }
     }
 
     private boolean gather() {
-        if (session.gather(this, parser, turn.gathered)) {
-            return true;
-        }
-        turn.answerGathered();
         return session.gather(this, parser, turn.gathered);
     }
 
@@ -246,75 +229,37 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void emitIfLarge() {
-        if (out.size() >= WRITE_BYTES) {
+        if (out.size() >= RespWriter.SLICE_BYTES) {
             emit();
         }
     }
 
     private void await(Session.Later later) {
-        Slot slot = new Slot();
-        queue.add(slot);
-        awaitedKeys += later.keys();
-        heldUp = later.holdsUpOthers();
+        Replies.Slot slot = replies.reserve(later);
         later.reply()
-                .exceptionally(failure -> () -> out.error(Failures.problemOf(failure)))
-                .thenAcceptAsync(write -> fill(slot, later, write), channel.eventLoop())
-                .exceptionally(bug -> {
-                    Failures.problemOf(bug);
-                    channel.close();
-                    return null;
-                });
-    }
-
-    private void fill(Slot slot, Session.Later later, Runnable write) {
+                .exceptionally(failure -> () -> {
+                    out.error(Failures.problemOf(failure));
+                    return false;
+                })
+                .thenAcceptAsync(
+                        steps -> {
+                            slot.fill(steps);
+                            resumeSoon();
+                        },
+                        channel.eventLoop());
         if (!channel.isActive()) {
-            return;
+            replies.discard();
         }
-        try {
-            if (later.keys() > 0 && queuedBytes + channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
-                out.error(ErrorCode.TOO_MANY_REQUESTS
-                        .because("This connection has over " + (MAX_UNSENT_BYTES >> 20)
-                                + " MiB of replies unread. Pipeline fewer large lookups.")
-                        .problem());
-            } else {
-                write.run();
-            }
-            hold(slot, out.take(channel));
-        } finally {
-            out.truncate(0);
-        }
-        awaitedKeys -= later.keys();
-        heldUp &= !later.holdsUpOthers();
-        for (Slot first = queue.peek(); first != null && first.reply != null; first = queue.peek()) {
-            queue.remove();
-            queuedBytes -= first.reply.readableBytes();
-            channel.write(first.reply, channel.voidPromise());
-        }
-        noteUnread();
-        resumeSoon();
     }
 
     /** Sends what the writer holds, or queues it behind the replies that are still to come. */
     void emit() {
-        int bytes = out.size();
-        if (bytes == 0 || !channel.isActive()) {
-            out.truncate(0);
-            return;
-        }
-        if (queue.isEmpty()) {
-            channel.write(out.take(channel), channel.voidPromise());
-        } else {
-            queue.add(new Slot());
-            hold(queue.getLast(), out.take(channel));
-        }
-        if (bytes >= WRITE_BYTES) {
-            noteUnread();
-        }
+        replies.add();
     }
 
-    private void hold(Slot slot, ByteBuf reply) {
-        slot.reply = reply;
-        queuedBytes += reply.readableBytes();
+    /** A loop runs the tasks that its tasks add before it looks at its sockets again, but not the timers that they set. */
+    private void resumeAfterOthers() {
+        channel.eventLoop().schedule(this::resumeSoon, 1, TimeUnit.NANOSECONDS);
     }
 
     private void resumeSoon() {
@@ -326,23 +271,63 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     /** The last reply is followed by a half close: a full one, with input unread, could destroy it on its way. */
     void flush() {
-        channel.config().setAutoRead(ending || hasRoom());
-        if (!ending || !queue.isEmpty()) {
+        channel.config().setAutoRead(ending || isKeepingUp());
+        boolean over = ending && replies.isEmpty() && putOff.isEmpty();
+        if (!over) {
             channel.flush();
         } else if (inputEnded) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         } else if (!ended) {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
         }
-        noteUnread();
-        if (ending && queue.isEmpty() && !ended && channel.isOpen()) {
+        chargeBuffers();
+        if (over && !ended && channel.isOpen()) {
             ended = true;
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
         }
     }
 
+    private void chargeBuffers() {
+        long unsent = replies.unsentBytes();
+        long bytes = (parser.heldBytes() + unsent) / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES;
+        if (bytes == (charge == null ? 0 : charge.bytes()) || !channel.isActive()) {
+            return;
+        }
+        if (charge != null && !charge.tenant().equals(session.payer())) {
+            charge.close();
+            charge = null;
+        }
+        charge = charge != null ? charge : session.budget().open(session.payer());
+        long more = bytes - charge.bytes();
+        if (more < 0 || ending) {
+            charge.force(more);
+        } else if (!charge.tryAdd(more)) {
+            if (unsent > 0) {
+                drop();
+            } else {
+                parser.discard();
+                commandWaits = false;
+                putOff.add(() -> {
+                    throw session.budget().refusal();
+                });
+                ending = true;
+                resumeSoon();
+            }
+        }
+    }
+
+    /** Past the handlers of Vert.x and TLS, whose close waits for the client to read. */
+    private void drop() {
+        ending = true;
+        channel.pipeline().firstContext().close();
+    }
+
     private void checkStall() {
-        boolean owesBytes = !session.hasToken() || (parser.isMidCommand() && hasRoom());
+        if (stuck && !channel.isWritable()) {
+            drop();
+        }
+        stuck = !channel.isWritable();
+        boolean owesBytes = !session.hasToken() || (parser.isMidCommand() && isKeepingUp());
         if (owesBytes && suspect) {
             channel.close();
         }

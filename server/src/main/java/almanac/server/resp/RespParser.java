@@ -92,6 +92,20 @@ final class RespParser {
         return missing > 0 || position < limit;
     }
 
+    /** Lets go of its buffers. The stream can't be read further. */
+    void discard() {
+        input = new byte[0];
+        arguments = input;
+        position = 0;
+        limit = 0;
+        count = 0;
+    }
+
+    /** The memory that it holds. */
+    long heldBytes() {
+        return input.length + arguments.length + (long) Integer.BYTES * ends.length;
+    }
+
     int count() {
         return count;
     }
@@ -158,8 +172,10 @@ final class RespParser {
         count = 0;
         if (arguments.length > KEPT_BYTES) {
             arguments = new byte[SMALL_BYTES];
+            ends = new int[16];
         }
         if (position == limit) {
+            input = input.length > KEPT_BYTES ? new byte[SMALL_BYTES] : input;
             position = 0;
             limit = 0;
         }

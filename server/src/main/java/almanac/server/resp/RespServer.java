@@ -17,10 +17,6 @@ import java.util.function.Supplier;
 
 /** A serving node's RESP port. */
 public final class RespServer {
-    /** Above one connection's own bound, and half of the least direct memory that a node is given. */
-    private static final long MAX_UNREAD_BYTES = 512 << 20;
-
-    private final Unread<RespConnection> unread = new Unread<>(MAX_UNREAD_BYTES, RespConnection::shed);
     private final NodeConfig self;
     private final PeerNetwork network;
     private final Engine engine;
@@ -61,8 +57,7 @@ public final class RespServer {
             return;
         }
         ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
-        RespConnection connection =
-                new RespConnection(new Session(engine, turn.out), turn, vertxHandler.channel(), unread);
+        RespConnection connection = new RespConnection(new Session(engine, turn.out), turn, vertxHandler.channel());
         vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);
     }
 }

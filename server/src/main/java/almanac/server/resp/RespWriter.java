@@ -11,10 +11,14 @@ import almanac.format.Schema;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes replies. The connections of one event loop share a writer, and each leaves it empty. */
 final class RespWriter {
+    /** How much of a heavy answer is written before other connections have their turn. */
+    static final int SLICE_BYTES = 128 << 10;
+
     private static final int KEPT_BYTES = 512 << 10;
 
     /** A type's byte, the digits of a long and a line break. */
@@ -77,16 +81,38 @@ final class RespWriter {
 
     /** The reply to a lookup of {@code count} of the keys, from {@code first} on. */
     void answer(Keys keys, int first, int count, Answer answer, boolean resp3) {
+        labels(count, answer);
+        for (int index = first; index < first + count; index++) {
+            rowOrNil(keys, answer, index, resp3);
+        }
+    }
+
+    /** The reply to a lookup in steps, each of which writes a slice and says whether more follows. */
+    BooleanSupplier inSlices(Keys keys, Answer answer, boolean resp3) {
+        int[] next = {0};
+        return () -> {
+            if (next[0] == 0) {
+                labels(keys.count(), answer);
+            }
+            do {
+                rowOrNil(keys, answer, next[0]++, resp3);
+            } while (next[0] < keys.count() && size < SLICE_BYTES);
+            return next[0] < keys.count();
+        };
+    }
+
+    private void labels(int count, Answer answer) {
         head('*', 3L + count);
         head(':', answer.version());
         head(':', answer.stale() ? 1 : 0);
         columns(answer.schema());
-        for (int index = first; index < first + count; index++) {
-            if (answer.rows().found(index)) {
-                row(keys, answer, index);
-            } else {
-                raw(resp3 ? NIL_OF_RESP3 : NIL_OF_RESP2);
-            }
+    }
+
+    private void rowOrNil(Keys keys, Answer answer, int index, boolean resp3) {
+        if (answer.rows().found(index)) {
+            row(keys, answer, index);
+        } else {
+            raw(resp3 ? NIL_OF_RESP3 : NIL_OF_RESP2);
         }
     }
 

@@ -7,27 +7,36 @@ import almanac.engine.Problem;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.access.Grant.Access;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
+import almanac.engine.serve.Allowance;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
 import almanac.format.Keys;
 import almanac.server.http.LookupLimits;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The commands of one connection, and what they have set. It belongs to the connection's event loop. */
 final class Session {
     private static final int MAX_BYTES_WITHOUT_TOKEN = 64 << 10;
     private static final int FIRST_KEY = 3;
+    /** About what the check of an unknown token holds. */
+    private static final int CHECK_BYTES = 8 << 10;
 
     /**
-     * A reply that needs the engine. The future's value writes it, and is run on the event loop.
+     * A reply that needs the engine. The future's value writes it on the event loop, in steps that say whether more follows.
      *
      * @param keys how many rows it may bring
-     * @param holdsUpOthers whether later commands depend on it
+     * @param holdsUpOthers whether later commands must wait until it is sent
+     * @param charge to be closed then
      */
-    record Later(CompletableFuture<Runnable> reply, int keys, boolean holdsUpOthers) {}
+    record Later(CompletableFuture<BooleanSupplier> reply, int keys, boolean holdsUpOthers, Charge charge) {}
 
     private final Engine engine;
     private final RespWriter out;
@@ -45,6 +54,15 @@ final class Session {
 
     boolean hasToken() {
         return grant != null;
+    }
+
+    /** Whose share the connection's buffers come out of. */
+    String payer() {
+        return grant == null ? Budget.STRANGERS : Objects.requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS);
+    }
+
+    Budget budget() {
+        return engine.budget();
     }
 
     boolean hasQuit() {
@@ -135,10 +153,12 @@ final class Session {
         out.answer(keys, first, count, answer, resp3);
     }
 
-    /** Answers one of those gathered, as {@link #execute} would. */
-    @Nullable
-    Later answer(Gathered gathered, int lookup) {
-        return answer(gathered.table(), gathered.keys(lookup, lookup + 1), gathered.minVersion(lookup, lookup + 1));
+    /** One of those gathered as a command of its own, which does as {@link #execute} would. */
+    Supplier<@Nullable Later> alone(Gathered gathered, int lookup) {
+        TableName table = gathered.table();
+        Keys keys = gathered.keys(lookup, lookup + 1);
+        long minVersion = gathered.minVersion(lookup, lookup + 1);
+        return () -> answer(table, keys, minVersion);
     }
 
     private @Nullable Later lookup(RespParser command) {
@@ -177,11 +197,15 @@ final class Session {
         }
         Lookups.Lookup lookup = new Lookups.Lookup(table, keys, minVersion, waitMillis);
         boolean askedInResp3 = resp3;
+        Charge charge = engine.budget().open(table.tenant());
+        Lookups.chargeTask(charge, keys);
         return new Later(
-                engine.run(() -> engine.lookups().lookup(lookup))
-                        .thenApply(answer -> () -> out.answer(keys, 0, keys.count(), answer, askedInResp3)),
+                engine.run(() -> engine.lookups()
+                                .lookup(lookup, new Allowance(engine.node().scheduler(), charge)))
+                        .thenApply(answer -> out.inSlices(keys, answer, askedInResp3)),
                 keys.count(),
-                false);
+                engine.lookups().isHere(table, minVersion),
+                charge);
     }
 
     /** A failed attempt leaves the connection without a token, not with its earlier one. */
@@ -191,12 +215,15 @@ final class Session {
             reply.run();
             return null;
         }
-        CompletableFuture<Runnable> checked = engine.run(() -> engine.tokens().authenticate(token))
+        Charge charge = engine.budget().charge(Budget.STRANGERS, CHECK_BYTES);
+        CompletableFuture<BooleanSupplier> checked = engine.run(
+                        () -> engine.tokens().authenticate(token))
                 .thenApply(found -> () -> {
                     grant = found;
                     reply.run();
+                    return false;
                 });
-        return new Later(checked, 0, true);
+        return new Later(checked, 0, true, charge);
     }
 
     private @Nullable Later hello(RespParser command) {

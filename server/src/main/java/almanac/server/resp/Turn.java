@@ -49,7 +49,7 @@ final class Turn {
         Keys keys = count > 1 ? gathered.keys(0, count) : null;
         Answer all = keys == null ? null : tryTogether(keys);
         for (int lookup = 0; lookup < count; lookup++) {
-            if (keys == null || all == null) {
+            if (keys == null || all == null || !gathered.asker(lookup).isKeepingUp()) {
                 gathered.asker(lookup).answerAlone(lookup);
             } else {
                 int first = gathered.firstKey(lookup);

@@ -1,8 +1,10 @@
-package almanac.engine.quota;
+package almanac.engine.admit;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.access.Tenants;
+import almanac.engine.quota.Limit;
+import almanac.engine.quota.TenantLimits;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ public final class Rates {
     /** A copy prepays no more than this part of a second, so that a tenant's many tables can't drain its bucket. */
     private static final int PREPAYMENTS_PER_SECOND = 100_000;
 
-    private record Buckets(Bucket edits, Bucket keys, Bucket answerBytes) {}
+    private record Buckets(Bucket edits, Bucket keys) {}
 
     private final Node node;
     private final Tenants tenants;
@@ -43,25 +45,12 @@ public final class Rates {
         return more;
     }
 
-    /**
-     * Throws while the tenant is in debt for large answers, whatever {@code bytes} is. Lookups that were asked together
-     * share one second's worth, however long their answers take to make.
-     */
-    public void chargeLargeAnswer(String tenant, int bytes, long askedMillis) {
-        Buckets own = bucketsOf(tenant);
-        long perSecond = node.settings().largeAnswerBytesPerSecond();
-        if (own != null && own.answerBytes().take(bytes, perSecond, askedMillis) > 0) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because("Too many of this tenant's large lookups waited or were forwarded"
-                    + " to node " + node.id() + " at once. Send fewer at a time, or straight to a copy.");
-        }
-    }
-
     private @Nullable Buckets bucketsOf(String tenant) {
         // A get takes no lock, which computeIfAbsent may.
         Buckets own = buckets.get(tenant);
         return own != null || !tenants.isKnown(tenant)
                 ? own
-                : buckets.computeIfAbsent(tenant, _ -> new Buckets(new Bucket(), new Bucket(), new Bucket()));
+                : buckets.computeIfAbsent(tenant, _ -> new Buckets(new Bucket(), new Bucket()));
     }
 
     private void charge(String tenant, Limit limit, long perSecond, int count) {

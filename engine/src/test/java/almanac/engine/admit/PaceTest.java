@@ -1,30 +1,32 @@
-package almanac.engine.commit;
+package almanac.engine.admit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A committer that takes 0.1 ms for each edit, one after another, and answers some time later. */
-class FloodGateTest {
+class PaceTest {
     private static final long MICROS_PER_EDIT = 100;
     private static final int FLOOD_IN_FLIGHT = 4000;
     private static final int SECONDS = 20;
+
+    private record Edit(String tenant, long sinceMillis, CompletableFuture<Boolean> outcome) {}
 
     private record Event(long atMicros, long number, Runnable action) {}
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMicros).thenComparingLong(Event::number));
     private final List<Long> quietMillis = new ArrayList<>();
-    private final FloodGate gate = new FloodGate(this::nowMillis, 128 << 20, this::commit);
+    private final Consumer<Edit> committer = paced(128 << 20, this::commit);
     private long nowMicros;
     private long eventCount;
     private long busyUntilMicros;
@@ -39,7 +41,7 @@ class FloodGateTest {
         after(1_000_000, this::flood);
         run();
         quietMillis.sort(null);
-        // With no gate, each would wait 400 ms behind the flood.
+        // With no pace, each would wait 400 ms behind the flood.
         assertThat(quietMillis.get(quietMillis.size() * 9 / 10)).isLessThan(50);
         assertThat(quietMillis.get(quietMillis.size() * 19 / 20)).isLessThan(100);
         assertThat(flooded).isGreaterThan(7000 * (SECONDS - 1));
@@ -74,37 +76,41 @@ class FloodGateTest {
 
     @Test
     void tenantWhoseEditsHaveWaitedForSecondsIsRefusedAndOthersAreNot() {
-        FloodGate stuck = new FloodGate(this::nowMillis, 1000, _ -> {});
-        stuck.admit(edit("flood"));
-        stuck.admit(edit("flood"));
+        List<Edit> begun = new ArrayList<>();
+        Consumer<Edit> stuck = paced(1000, begun::add);
+        Edit held = edit("flood");
+        stuck.accept(edit("flood"));
+        stuck.accept(held);
         nowMicros += 2_100_000;
-        assertThatThrownBy(() -> stuck.admit(edit("flood")))
+        stuck.accept(edit("flood"));
+        stuck.accept(edit("quiet"));
+        assertThat(held.outcome().exceptionNow())
                 .isInstanceOfSatisfying(
                         AlmanacException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_MANY_REQUESTS));
-        stuck.admit(edit("quiet"));
+        assertThat(begun).extracting(Edit::tenant).containsExactly("flood", "quiet");
     }
 
     @Test
     void heldEditsThatAllFailAsTheyStartAreAllAnswered() {
-        Waiting first = edit("flood");
-        FloodGate failing = new FloodGate(this::nowMillis, 1000, edit -> {
+        Edit first = edit("flood");
+        Consumer<Edit> failing = paced(1000, edit -> {
             if (!edit.equals(first)) {
                 edit.outcome().completeExceptionally(ErrorCode.UNAVAILABLE.because("Try again."));
             }
         });
-        failing.admit(first);
-        List<Waiting> held = Stream.generate(() -> edit("flood")).limit(50_000).toList();
-        held.forEach(failing::admit);
+        failing.accept(first);
+        List<Edit> held = Stream.generate(() -> edit("flood")).limit(50_000).toList();
+        held.forEach(failing);
         assertThat(held).noneMatch(edit -> edit.outcome().isDone());
-        first.outcome().complete(new Outcome.Committed(1));
+        first.outcome().complete(true);
         assertThat(held).allMatch(edit -> edit.outcome().isDone());
     }
 
     /** A thousand a second, from fifty tenants. */
     private void sendQuietEdits() {
-        Waiting edit = edit("quiet" + nowMillis() % 50);
+        Edit edit = edit("quiet" + nowMillis() % 50);
         edit.outcome().thenRun(() -> quietMillis.add(nowMillis() - edit.sinceMillis()));
-        gate.admit(edit);
+        committer.accept(edit);
         after(1000, this::sendQuietEdits);
     }
 
@@ -115,25 +121,29 @@ class FloodGateTest {
     }
 
     private void keepEditing() {
-        Waiting edit = edit("flood");
+        Edit edit = edit("flood");
         edit.outcome().thenRun(() -> {
             flooded++;
             if (flooding) {
                 after(0, this::keepEditing);
             }
         });
-        gate.admit(edit);
+        committer.accept(edit);
     }
 
-    private void commit(Waiting edit) {
+    private void commit(Edit edit) {
         started++;
         busyUntilMicros = Math.max(busyUntilMicros, nowMicros) + MICROS_PER_EDIT;
-        after(busyUntilMicros + answerMicros - nowMicros, () -> edit.outcome().complete(new Outcome.Committed(1)));
+        after(busyUntilMicros + answerMicros - nowMicros, () -> edit.outcome().complete(true));
     }
 
-    private Waiting edit(String tenant) {
-        Operation rows = new Operation.EditRows(new Request(new byte[16], 0, "token"), List.of());
-        return Waiting.of(new Write(new TableName(tenant, "prices"), 0, rows), nowMillis());
+    private Edit edit(String tenant) {
+        return new Edit(tenant, nowMillis(), new CompletableFuture<>());
+    }
+
+    private Consumer<Edit> paced(long widestBytes, Consumer<Edit> start) {
+        Pace pace = new Pace(this::nowMillis, "commit-1", widestBytes);
+        return edit -> pace.start(edit.tenant(), 1000, edit.outcome(), () -> start.accept(edit));
     }
 
     private void after(long micros, Runnable action) {

@@ -1,4 +1,4 @@
-package almanac.engine.quota;
+package almanac.engine.admit;
 
 import static java.util.Objects.requireNonNull;
 

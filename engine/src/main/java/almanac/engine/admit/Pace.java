@@ -1,19 +1,18 @@
-package almanac.engine.commit;
+package almanac.engine.admit;
 
-import almanac.engine.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps one tenant's flood of edits from delaying the others'. While quiet tenants' edits are slow, it narrows the
+ * Keeps one tenant's flood of edits from delaying the others', which a share of memory doesn't. While quiet tenants' edits are slow, it narrows the
  * window of edits that any one tenant may have under way, and the rest wait here, where they cost nothing. Otherwise the
  * window widens, so a tenant that harms nobody has the whole committer. Tasks only.
  */
-final class FloodGate {
+public final class Pace {
     /** About 50 edits of one row. A tenant with less under way is quiet. */
     private static final long LEAST_WINDOW_BYTES = 64 << 10;
 
@@ -23,12 +22,15 @@ final class FloodGate {
     private static final int SLOW_FACTOR = 3;
 
     private static final long FASTEST_SPAN_MILLIS = 30_000;
-    private static final long LONGEST_HOLD_MILLIS = 2000;
+    /** As long as any other work may wait for its turn and its room. */
+    private static final long LONGEST_HOLD_MILLIS = 2 * Budget.PATIENCE_MILLIS;
     /** After so long without harm the window opens wide, or it would hold back the backlog of the next election. */
     private static final long CALM_MILLIS = 5000;
 
+    private record Held(String tenant, long bytes, long sinceMillis, CompletableFuture<?> outcome, Runnable start) {}
+
     private static final class Tenant {
-        final Deque<Waiting> held = new ArrayDeque<>(0);
+        final Deque<Held> held = new ArrayDeque<>(0);
         long bytesUnderWay;
         boolean releasing;
 
@@ -38,7 +40,7 @@ final class FloodGate {
     }
 
     private final LongSupplier clockMillis;
-    private final Consumer<Waiting> start;
+    private final String node;
     private final long widestBytes;
     /** Those with edits under way. */
     private final Map<String, Tenant> tenants = new HashMap<>();
@@ -50,22 +52,21 @@ final class FloodGate {
     private long fastestBeforeMillis = Integer.MAX_VALUE;
     private long spanEndMillis = Long.MIN_VALUE;
 
-    /** {@code start} must not throw, and must see to it that a task completes the edit's outcome. */
-    FloodGate(LongSupplier clockMillis, long widestBytes, Consumer<Waiting> start) {
+    public Pace(LongSupplier clockMillis, String node, long widestBytes) {
         this.clockMillis = clockMillis;
-        this.start = start;
+        this.node = node;
         this.widestBytes = widestBytes;
         this.windowBytes = widestBytes;
     }
 
-    /** Starts the edit now, or in its turn among its tenant's. */
-    void admit(Waiting edit) {
-        Tenant tenant = tenants.computeIfAbsent(edit.tenant(), _ -> new Tenant());
-        Waiting oldest = tenant.held.peek();
-        if (oldest != null && edit.sinceMillis() - oldest.sinceMillis() > LONGEST_HOLD_MILLIS) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because(
-                    "This tenant sends more edits than fit beside the others'. Slow down, or send them in batches.");
-        }
+    /**
+     * Starts an edit now, or in its turn among its tenant's. {@code start} must not throw, and must see to it that a task
+     * completes the outcome.
+     */
+    public void start(String name, long bytes, CompletableFuture<?> outcome, Runnable start) {
+        Held edit = new Held(name, bytes, clockMillis.getAsLong(), outcome, start);
+        Tenant tenant = tenants.computeIfAbsent(name, _ -> new Tenant());
+
         if (edit.sinceMillis() - CALM_MILLIS > narrowedAtMillis) {
             windowBytes = widestBytes;
         }
@@ -79,8 +80,12 @@ final class FloodGate {
             return;
         }
         tenant.releasing = true;
+        while (!tenant.held.isEmpty()
+                && clockMillis.getAsLong() - tenant.held.element().sinceMillis() > LONGEST_HOLD_MILLIS) {
+            tenant.held.remove().outcome().completeExceptionally(Budget.refusal(node));
+        }
         while (tenant.bytesUnderWay < windowBytes && !tenant.held.isEmpty()) {
-            Waiting edit = tenant.held.remove();
+            Held edit = tenant.held.remove();
             tenant.bytesUnderWay += edit.bytes();
             boolean quiet = tenant.isQuiet();
             long startMillis = clockMillis.getAsLong();
@@ -90,18 +95,19 @@ final class FloodGate {
                 }
                 ended(tenant, edit);
             });
-            start.accept(edit);
+            edit.start().run();
         }
         tenant.releasing = false;
     }
 
-    private void ended(Tenant tenant, Waiting edit) {
+    private void ended(Tenant tenant, Held edit) {
         tenant.bytesUnderWay -= edit.bytes();
         if (!tenant.held.isEmpty()) {
             // An eighth wider for each window that passes.
             windowBytes = Math.min(widestBytes, windowBytes + edit.bytes() / 8);
             release(tenant);
-        } else if (tenant.bytesUnderWay == 0) {
+        }
+        if (tenant.bytesUnderWay == 0 && tenant.held.isEmpty()) {
             tenants.remove(edit.tenant());
         }
     }

@@ -1,0 +1,165 @@
+package almanac.engine.admit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Signal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The memory that a node's requests may hold, and each tenant's share of it. Work takes a {@link Charge} before it starts.
+ *
+ * <p>A tenant gets more for heavy work only while its other work holds less than would stay free. So one tenant stops at
+ * about half, n busy ones tend to 1/(n+1) each, and whoever comes next finds room. Light work may go further, so that
+ * heavy work doesn't shut out even its own tenant's small lookups and edits. Any thread, unless a method says otherwise.
+ */
+public final class Budget {
+    /** The share of work that is done for many tenants at once, with a token for all. */
+    public static final String ALL_TENANTS = "(all tenants)";
+    /** The share of work for those whose token isn't known yet. */
+    public static final String STRANGERS = "(strangers)";
+
+    /** Heavy work waits this long for its turn, and this long again for room. */
+    static final long PATIENCE_MILLIS = 1000;
+
+    private static final int TURNS_PER_TENANT = 4;
+    /** This part of the budget is for light work alone. */
+    private static final int RESERVED_PART = 16;
+
+    private static final class Line {
+        final Permits turns;
+        int length;
+
+        Line(Scheduler scheduler) {
+            turns = new Permits(scheduler, TURNS_PER_TENANT);
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final String node;
+    private final long bytes;
+    private final AtomicLong free;
+    /** Only tenants that hold something. */
+    private final Map<String, Long> held = new ConcurrentHashMap<>();
+
+    private final Map<String, Line> lines = new HashMap<>();
+    private final Signal freed = new Signal();
+    private final AtomicBoolean wantsWaking = new AtomicBoolean();
+
+    public Budget(Scheduler scheduler, String node, long bytes) {
+        this.scheduler = scheduler;
+        this.node = node;
+        this.bytes = bytes;
+        this.free = new AtomicLong(bytes);
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    public long usedBytes() {
+        return bytes - free.get();
+    }
+
+    /** A charge of nothing yet. Whatever isn't one tenant's goes under a name that no tenant can have. */
+    public Charge open(String tenant) {
+        return new Charge(this, tenant);
+    }
+
+    /** Throws 429 unless there is room now. */
+    public Charge charge(String tenant, long amount) {
+        Charge charge = open(tenant);
+        charge.add(amount);
+        return charge;
+    }
+
+    /** Runs a tenant's heavy work a few at a time, in order. Throws 429 if its turn came too late. Tasks only. */
+    public <T> T inTurn(String tenant, Supplier<T> work) {
+        long deadline = scheduler.monotonicMillis() + PATIENCE_MILLIS;
+        Line line = lines.computeIfAbsent(tenant, _ -> new Line(scheduler));
+        line.length++;
+        try {
+            return line.turns.with(() -> {
+                if (scheduler.monotonicMillis() > deadline) {
+                    throw refusal();
+                }
+                return work.get();
+            });
+        } finally {
+            if (--line.length == 0) {
+                lines.remove(tenant);
+            }
+        }
+    }
+
+    public AlmanacException refusal() {
+        return refusal(node);
+    }
+
+    static AlmanacException refusal(String node) {
+        return ErrorCode.TOO_MANY_REQUESTS.because(
+                "Node " + node
+                        + " has as much of this tenant's work in hand as its share allows. Send less at a time, and try again.");
+    }
+
+    /** {@code own} is what the asking work holds already. */
+    boolean tryTake(String tenant, long own, long amount) {
+        long others = held.getOrDefault(tenant, 0L) - own;
+        boolean light = own + amount <= Limits.LIGHT_BYTES;
+        long leastLeft = light ? others / 2 : Math.max(others, bytes / RESERVED_PART);
+        for (long was = free.get(); was - amount >= leastLeft; was = free.get()) {
+            if (free.compareAndSet(was, was - amount)) {
+                note(tenant, amount);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes whether or not there is room. A negative amount gives back. */
+    void take(String tenant, long amount) {
+        if (amount == 0) {
+            return;
+        }
+        note(tenant, amount);
+        free.addAndGet(-amount);
+        if (amount < 0 && wantsWaking.get() && wantsWaking.getAndSet(false)) {
+            scheduler.start("room", freed::raise);
+        }
+    }
+
+    /** Throws 413 if even an idle node has no room for work of this size, since trying again would never help. */
+    void requireEverFits(long amount) {
+        long most = bytes - bytes / RESERVED_PART;
+        if (amount > most) {
+            throw ErrorCode.TOO_LARGE.because("This request needs " + Math.ceilDiv(amount, 1 << 20)
+                    + " MiB of memory, and node " + node + " has " + (most >> 20)
+                    + " for one. Split it into several, or ask the operator for a larger heap.");
+        }
+    }
+
+    boolean awaitRoom(Charge charge, long amount) {
+        boolean[] added = {false};
+        return freed.awaitUntil(
+                scheduler,
+                () -> {
+                    if (!added[0]) {
+                        wantsWaking.set(true);
+                        added[0] = charge.tryAdd(amount);
+                    }
+                    return added[0];
+                },
+                PATIENCE_MILLIS);
+    }
+
+    private void note(String tenant, long amount) {
+        held.merge(tenant, amount, (was, more) -> was + more == 0 ? null : was + more);
+    }
+}

@@ -1,0 +1,89 @@
+package almanac.engine.admit;
+
+import almanac.engine.Limits;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The bytes that one piece of work holds of a {@link Budget}, until it is closed. After that it holds nothing and gets
+ * nothing. Any thread, unless a method says otherwise.
+ */
+public final class Charge implements AutoCloseable {
+    private static final long CLOSED = Long.MIN_VALUE;
+
+    private final Budget budget;
+    private final String tenant;
+    private final AtomicLong bytes = new AtomicLong();
+
+    Charge(Budget budget, String tenant) {
+        this.budget = budget;
+        this.tenant = tenant;
+    }
+
+    public String tenant() {
+        return tenant;
+    }
+
+    public long bytes() {
+        return Math.max(0, bytes.get());
+    }
+
+    public boolean tryAdd(long amount) {
+        return budget.tryTake(tenant, bytes(), amount) && keep(amount);
+    }
+
+    /** Throws 429 unless there is room now. */
+    public void add(long amount) {
+        if (!tryAdd(amount)) {
+            budget.requireEverFits(bytes() + amount);
+            throw budget.refusal();
+        }
+    }
+
+    /** Waits a little for room, then throws 429. For work that has its {@link Budget#inTurn turn}. Tasks only. */
+    public void await(long amount) {
+        budget.requireEverFits(bytes() + amount);
+        if (!budget.awaitRoom(this, amount)) {
+            throw budget.refusal();
+        }
+    }
+
+    /**
+     * As {@link #await}, behind the tenant's earlier heavy work. Work that is heavy already goes ahead of that, which may be
+     * waiting for it to end.
+     */
+    public void awaitInTurn(long amount) {
+        if (bytes() > Limits.LIGHT_BYTES) {
+            await(amount);
+        } else if (bytes() + amount > Limits.LIGHT_BYTES || !tryAdd(amount)) {
+            budget.inTurn(tenant, () -> {
+                await(amount);
+                return true;
+            });
+        }
+    }
+
+    /** Counts memory that is held already, room or not. */
+    public void force(long amount) {
+        budget.take(tenant, amount);
+        keep(amount);
+    }
+
+    public void giveBack(long amount) {
+        force(-amount);
+    }
+
+    @Override
+    public void close() {
+        budget.take(tenant, -Math.max(0, bytes.getAndSet(CLOSED)));
+    }
+
+    private boolean keep(long taken) {
+        for (long was = bytes.get(); was != CLOSED; was = bytes.get()) {
+            if (bytes.compareAndSet(was, was + taken)) {
+                return true;
+            }
+        }
+        budget.take(tenant, -taken);
+        return false;
+    }
+}

@@ -1,0 +1,51 @@
+package almanac.engine.serve;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.admit.Charge;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Permits;
+import java.util.function.Supplier;
+
+/**
+ * What the lookups of one request share. Their answers stay on its charge until the caller closes that. The heavy ones go
+ * one at a time, so that a small request can't ask for much work, not even work that ends in a refusal. Tasks only.
+ */
+public final class Allowance {
+    public static final int MAX_REPLY_BYTES = 128 << 20;
+
+    final Charge charge;
+    private final Permits heavy;
+    private long measuredBytes;
+
+    public Allowance(Scheduler scheduler, Charge charge) {
+        this.charge = charge;
+        this.heavy = new Permits(scheduler, 1);
+    }
+
+    /** Any thread. */
+    public static RuntimeException replyTooLarge() {
+        return ErrorCode.TOO_LARGE.because(
+                "The reply would hold more than " + (MAX_REPLY_BYTES >> 20) + " MiB. Look up fewer keys at a time.");
+    }
+
+    <T> T alone(Supplier<T> heavyLookup) {
+        return heavy.with(() -> {
+            if (measuredBytes > MAX_REPLY_BYTES) {
+                throw replyTooLarge();
+            }
+            return heavyLookup.get();
+        });
+    }
+
+    /** Notes the size of a heavy lookup's rows, and throws 413 if they are past a limit. */
+    void measured(long bytes) {
+        measuredBytes += bytes;
+        if (bytes > SlicedLookup.MAX_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("These rows hold more than " + (SlicedLookup.MAX_BYTES >> 20)
+                    + " MiB. Look up fewer keys at a time.");
+        }
+        if (measuredBytes > MAX_REPLY_BYTES) {
+            throw replyTooLarge();
+        }
+    }
+}

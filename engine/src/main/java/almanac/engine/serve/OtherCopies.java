@@ -1,0 +1,167 @@
+package almanac.engine.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.admit.Charge;
+import almanac.engine.admit.HeavyCalls;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards one lookup. A copy sends no more than this node has made room for: first what most lookups need, and only
+ * then, in its turn, the size that the copy names. Tasks only.
+ */
+final class OtherCopies {
+    /** A copy that has been silent for this long may be frozen or behind, so the next is asked as well. */
+    private static final long HEAD_START_MILLIS = 250;
+    /** A copy stops waiting this long before the end, so that its answer arrives in time. */
+    private static final long WAY_BACK_MILLIS = 100;
+
+    private static final long HEAVY_CALL_MILLIS = 60_000;
+    private static final int FIRST_BYTES = 8 << 10;
+    private static final int FIRST_BYTES_PER_KEY = 512;
+    private static final int FIRST_HEAVY_BYTES = 1 << 20;
+
+    private final Node node;
+    private final Lookups.Lookup lookup;
+    private final Allowance allowance;
+    private final Charge charge;
+    /** The most telling of the reasons that copies gave. */
+    private @Nullable AlmanacException refusal;
+
+    OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
+        this.node = node;
+        this.lookup = lookup;
+        this.allowance = allowance;
+        this.charge = allowance.charge;
+    }
+
+    /**
+     * Null if no copy is within reach.
+     *
+     * @param waitEndMillis until when copies may wait for the version
+     * @param endMillis by when one must have said that it has it
+     */
+    @Nullable
+    Answer ask(List<String> holders, long waitEndMillis, long endMillis) {
+        int room = Math.min(
+                Limits.LIGHT_BYTES,
+                FIRST_BYTES + FIRST_BYTES_PER_KEY * lookup.keys().count());
+        Map.Entry<String, Relayed.Reply> first;
+        charge.add(room);
+        try {
+            first = race(holders, room, Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS), endMillis);
+        } finally {
+            charge.giveBack(room);
+        }
+        if (first == null) {
+            if (refusal != null) {
+                throw refusal;
+            }
+            return null;
+        }
+        Answer light = first.getValue().answer();
+        if (light != null) {
+            charge.force(light.bytes());
+            return light;
+        }
+        List<String> inOrder = new ArrayList<>(holders);
+        inOrder.remove(first.getKey());
+        inOrder.addFirst(first.getKey());
+        return allowance.alone(() -> inOrder.stream()
+                .map(this::heavy)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
+    }
+
+    /** The first copy that has the version, with its reply. */
+    private Map.@Nullable Entry<String, Relayed.Reply> race(
+            List<String> holders, int room, long waitEndMillis, long endMillis) {
+        Map<String, CompletableFuture<Relayed.Reply>> asked = new LinkedHashMap<>();
+        Iterator<String> next = holders.iterator();
+        long untilMillis = endMillis;
+        while ((next.hasNext() || !asked.isEmpty()) && node.nowMillis() < endMillis) {
+            long now = node.nowMillis();
+            if (next.hasNext()) {
+                String holder = next.next();
+                asked.put(holder, node.calls().send(holder, relayed(waitEndMillis - now, room), endMillis - now));
+                untilMillis = now + HEAD_START_MILLIS;
+            }
+            // Once a copy has said why it can't answer, silent ones get only their head start past the wait.
+            long lastMillis = refusal == null ? endMillis : Math.max(untilMillis, waitEndMillis + HEAD_START_MILLIS);
+            long millis = Math.min(next.hasNext() ? untilMillis : lastMillis, endMillis) - now;
+            boolean heard = node.scheduler()
+                    .awaitDone(CompletableFuture.anyOf(asked.values().toArray(CompletableFuture<?>[]::new)), millis);
+            if (!heard && !next.hasNext() && node.nowMillis() >= lastMillis) {
+                break;
+            }
+            for (String holder : List.copyOf(asked.keySet())) {
+                Relayed.Reply reply = requireNonNull(asked.get(holder)).isDone()
+                        ? replyOf(requireNonNull(asked.remove(holder)))
+                        : null;
+                if (reply != null) {
+                    return Map.entry(holder, reply);
+                }
+            }
+        }
+        return null;
+    }
+
+    private Relayed.@Nullable Reply replyOf(CompletableFuture<Relayed.Reply> done) {
+        try {
+            return node.await(done);
+        } catch (AlmanacException e) {
+            // The token may come from another copy that this node forwarded to, and which is further on.
+            if (e.code() != ErrorCode.UNAVAILABLE && (e.code().isRefusal() || e.code() == ErrorCode.INTERNAL)) {
+                throw e;
+            }
+            refusal = e.code() == ErrorCode.UNAVAILABLE ? refusal : e;
+            return null;
+        }
+    }
+
+    /** Null if that copy is out of reach. Edits may make the rows grow between two tries. */
+    private @Nullable Answer heavy(String holder) {
+        for (long room = FIRST_HEAVY_BYTES; ; ) {
+            Relayed.Reply reply = heavy(holder, (int) room);
+            if (reply == null) {
+                return null;
+            }
+            Answer answer = reply.answer();
+            if (answer != null) {
+                charge.force(answer.bytes());
+                allowance.measured(reply.neededBytes());
+                return answer;
+            }
+            if (reply.neededBytes() > SlicedLookup.MAX_BYTES) {
+                allowance.measured(reply.neededBytes());
+            }
+            room = Math.min(SlicedLookup.MAX_BYTES, reply.neededBytes() + reply.neededBytes() / 16);
+        }
+    }
+
+    private Relayed.@Nullable Reply heavy(String holder, int room) {
+        long bytes = (long) Relayed.COPIES * room;
+        charge.awaitInTurn(bytes);
+        try {
+            return HeavyCalls.callOrPassOn(node.members(), holder, relayed(0, room), HEAVY_CALL_MILLIS);
+        } finally {
+            charge.giveBack(bytes);
+        }
+    }
+
+    private Relayed relayed(long waitMillis, int room) {
+        return new Relayed(lookup.table(), lookup.keys(), lookup.minVersion(), Math.max(0, waitMillis), room);
+    }
+}

@@ -1,0 +1,134 @@
+package almanac.engine.serve;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
+import almanac.format.CorruptFileException;
+import almanac.format.Keys;
+import almanac.format.Rows;
+import almanac.format.TableView;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows from this node's copies, for its own clients and for other nodes. Tasks only, but for {@link #light}. */
+final class OwnCopies {
+    private final Node node;
+    private final Copies copies;
+    private final Budget budget;
+
+    OwnCopies(Node node, Copies copies, Budget budget) {
+        this.node = node;
+        this.copies = copies;
+        this.budget = budget;
+    }
+
+    /** Null if the lookup isn't light, has more than {@code mostBytes} of rows, or met a file that can't be read. */
+    @Nullable
+    Answer light(Copy copy, TableView view, boolean stale, Keys keys, int mostBytes) {
+        try {
+            Rows rows = keys.count() > Lookups.LIGHT_KEYS ? null : view.lookup(keys, mostBytes);
+            return rows == null ? null : answer(copy, view, stale, rows);
+        } catch (CorruptFileException | InternalError damage) {
+            // The error is how Java reports a mapped page that can't be read.
+            copies.reportDamage(copy, view);
+            return null;
+        } catch (IllegalStateException unmapped) {
+            // This thread was held up for so long that the view's files are gone.
+            return null;
+        }
+    }
+
+    /** Waits for the version as needed. */
+    Answer lookup(Lookups.Lookup lookup, long waitMillis, Allowance allowance) {
+        Answer light = awaitLight(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, Limits.LIGHT_BYTES);
+        if (light != null) {
+            allowance.charge.add(light.bytes());
+            return light;
+        }
+        return allowance.alone(() ->
+                requireNonNull(heavy(lookup.table(), lookup.keys(), lookup.minVersion(), allowance.charge, bytes -> {
+                    allowance.measured(bytes);
+                    allowance.charge.await(bytes);
+                    return true;
+                })));
+    }
+
+    Relayed.Reply answer(Relayed lookup) {
+        Charge charge = budget.open(lookup.table().tenant());
+        try {
+            Lookups.chargeTask(charge, lookup.keys());
+            if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
+                Answer light = awaitLight(
+                        lookup.table(), lookup.keys(), lookup.minVersion(), lookup.waitMillis(), lookup.mostBytes());
+                return new Relayed.Reply(light, 0, charge);
+            }
+            long[] needed = {0};
+            Answer heavy = heavy(lookup.table(), lookup.keys(), lookup.minVersion(), charge, bytes -> {
+                needed[0] = bytes;
+                if (bytes <= lookup.mostBytes()) {
+                    charge.await(Relayed.COPIES * bytes);
+                }
+                return bytes <= lookup.mostBytes();
+            });
+            return new Relayed.Reply(heavy, needed[0], charge);
+        } catch (RuntimeException | Error e) {
+            charge.close();
+            throw e;
+        }
+    }
+
+    private @Nullable Answer awaitLight(TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes) {
+        Copy copy = copies.await(table, minVersion, waitMillis);
+        if (copy == null) {
+            throw noCopy(table);
+        }
+        return light(copy, viewAt(copy, minVersion), copies.isStale(copy), keys, mostBytes);
+    }
+
+    /** {@code admit} is given the size of the rows, charges for them, and says whether to copy them. */
+    private @Nullable Answer heavy(TableName table, Keys keys, long minVersion, Charge charge, LongPredicate admit) {
+        return budget.inTurn(charge.tenant(), () -> {
+            Copy copy = copies.get(table);
+            if (copy == null) {
+                throw noCopy(table);
+            }
+            TableView view = viewAt(copy, minVersion);
+            boolean stale = copies.isStale(copy);
+            return copies.keepingFiles(copy, view, () -> {
+                SlicedLookup sliced = new SlicedLookup(
+                        node.scheduler(), view, keys, node.sizes().sliceBytes());
+                return admit.test(sliced.measure()) ? answer(copy, view, stale, sliced.copy()) : null;
+            });
+        });
+    }
+
+    private Answer answer(Copy copy, TableView view, boolean stale, Rows rows) {
+        copy.keysLookedUp += rows.spans().length;
+        return new Answer(view.version(), stale, node.id(), view.schema(), rows);
+    }
+
+    private TableView viewAt(Copy copy, long minVersion) {
+        TableView view = copy.view;
+        if (view == null) {
+            throw noCopy(copy.name);
+        }
+        if (view.version() < minVersion) {
+            throw ErrorCode.VERSION_NOT_REACHED
+                    .because("The copy on " + node.id() + " is at version " + view.version() + ", short of "
+                            + minVersion + ". Try again, or ask another node.")
+                    .with("version", view.version())
+                    .with("copy", node.id());
+        }
+        return view;
+    }
+
+    private AlmanacException noCopy(TableName table) {
+        return ErrorCode.UNAVAILABLE.because("Node " + node.id() + " has no copy of " + table + " yet.");
+    }
+}

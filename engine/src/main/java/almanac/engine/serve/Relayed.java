@@ -1,0 +1,50 @@
+package almanac.engine.serve;
+
+import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Weighed;
+import almanac.format.Keys;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import org.jspecify.annotations.Nullable;
+
+/** A lookup that is sent to a copy, by a node that has room for {@code mostBytes} of rows. */
+@JsonTypeName("lookup")
+public record Relayed(TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes)
+        implements Call<Relayed.Reply>, Weighed {
+    /** An answer that goes from one node to another is in each one's memory about this many times. */
+    static final int COPIES = 3;
+
+    /**
+     * @param answer null if the rows are more than the asking node has room for
+     * @param neededBytes their size then, if the lookup was asked as a heavy one
+     * @param charge holds the answer on the copy's node
+     */
+    public record Reply(
+            @Nullable Answer answer,
+            long neededBytes,
+            @JsonIgnore @Nullable Charge charge) implements Weighed {
+        @Override
+        public long bytes() {
+            return answer == null ? 0 : answer.rows().bytes().length;
+        }
+
+        @Override
+        public void sent() {
+            if (charge != null) {
+                charge.close();
+            }
+        }
+    }
+
+    @Override
+    public Class<Reply> replyType() {
+        return Reply.class;
+    }
+
+    @Override
+    public long bytes() {
+        return keys.bytes().length;
+    }
+}

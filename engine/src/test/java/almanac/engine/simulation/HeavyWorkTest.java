@@ -1,0 +1,197 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.FairnessTest.OTHER;
+import static almanac.engine.simulation.FairnessTest.all;
+import static almanac.engine.simulation.FairnessTest.holder;
+import static almanac.engine.simulation.FairnessTest.makeTables;
+import static almanac.engine.simulation.FairnessTest.throttled;
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.Tables;
+import almanac.engine.admit.Charge;
+import almanac.engine.commit.Edit;
+import almanac.engine.serve.Allowance;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.format.Keys;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HeavyWorkTest {
+    private static final String MEGABYTE = "x".repeat(1_000_000);
+
+    @Test
+    void oneTenantFillsOnlyItsShareOfACommitterAndGetsItBack() {
+        Scene.small(scene -> {
+            scene.cluster.machine("commit-2").crash();
+            makeTables(scene);
+            Network.Hold packs = scene.network.holdRequests(starting("put "));
+            List<CompletableFuture<Long>> flood =
+                    all(100, index -> scene.start(scene.edit(TABLE, Edit.Op.PUT, "k" + index, "a=" + MEGABYTE)));
+            scene.outside.sleep(200);
+            CompletableFuture<Long> other = scene.start(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
+            scene.outside.sleep(200);
+            assertThat(used(scene.committer())).isBetween(Machine.BUDGET_BYTES / 3, Machine.BUDGET_BYTES * 6 / 10);
+            scene.outside.sleep(2000);
+            assertThat(throttled(flood)).isBetween(20L, 60L);
+            packs.release();
+            assertThat(scene.outside.await(other)).isEqualTo(2);
+            awaitIdle(scene);
+        });
+    }
+
+    @Test
+    void waitingLookupsLeaveRoomForOtherTenants() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            scene.front = holder(scene, TABLE);
+            try (Charge _ = scene.front.engine.budget().charge("third", Machine.BUDGET_BYTES * 7 / 8)) {
+                List<CompletableFuture<Answer>> flood = all(8000, _ -> lookUp(scene, TABLE, 2, List.of("k0")));
+                scene.outside.sleep(100);
+                assertThat(throttled(flood)).isBetween(2000L, 3000L);
+                CompletableFuture<Answer> other = lookUp(scene, OTHER, 2, List.of("k0"));
+                scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
+                assertThat(scene.outside.await(other).version()).isEqualTo(2);
+            }
+            awaitIdle(scene);
+        });
+    }
+
+    @Test
+    void heavyLookupIsRightFromACopyAndThroughAnotherNode() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            scene.put("wide", "a=" + MEGABYTE);
+            long version = scene.put("k1", "a=2");
+            List<String> keys = new ArrayList<>();
+            for (int index = 0; index < 3000; index++) {
+                keys.add(index % 500 == 7 ? "wide" : "k" + index % 3);
+            }
+            for (Machine front : List.of(scene.front, holder(scene, TABLE))) {
+                scene.front = front;
+                Answer answer = scene.outside.await(lookUp(scene, TABLE, version, keys));
+                for (int index = 0; index < keys.size(); index++) {
+                    assertThat(answer.rows().cells(index))
+                            .isEqualTo(
+                                    switch (keys.get(index)) {
+                                        case "wide" -> List.of(MEGABYTE);
+                                        case "k0" -> List.of("1");
+                                        case "k1" -> List.of("2");
+                                        default -> null;
+                                    });
+                }
+                assertThat(front.engine.lookups().tryHere(TABLE, Keys.of(List.of("wide")), 0))
+                        .as("an event loop's answer")
+                        .isNull();
+                assertRefused(
+                        ErrorCode.TOO_LARGE,
+                        () -> scene.outside.await(lookUp(scene, TABLE, version, Collections.nCopies(68, "wide"))));
+            }
+            awaitIdle(scene);
+        });
+    }
+
+    @Test
+    void unreadAnswersStopAtTheTenantsShareWhileItsSmallLookupsGoOn() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            long version = scene.put("wide", "a=" + MEGABYTE);
+            Lookups.Lookup large = new Lookups.Lookup(TABLE, Keys.of(Collections.nCopies(10, "wide")), version, 2000);
+            for (Machine front : List.of(scene.front, holder(scene, TABLE))) {
+                scene.front = front;
+                List<Charge> unread = all(20, _ -> front.engine.budget().open(TABLE.tenant()));
+                List<CompletableFuture<Answer>> flood = all(
+                        20,
+                        index -> front.serve(engine -> engine.lookups()
+                                .lookup(large, new Allowance(engine.node().scheduler(), unread.get(index)))));
+                scene.outside.sleep(5000);
+                assertThat(throttled(flood)).isBetween(6L, 16L);
+                assertThat(used(front)).isLessThan(Machine.BUDGET_BYTES * 6 / 10);
+                assertThat(scene.outside
+                                .await(lookUp(scene, TABLE, version, List.of("k0")))
+                                .version())
+                        .isEqualTo(version);
+                unread.forEach(Charge::close);
+            }
+            awaitIdle(scene);
+        });
+    }
+
+    @Test
+    void heavyWriteIsNotPassedOnByACommitterThatDiedWithIt() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            Network.Hold packs = scene.network.holdRequests(starting("put "));
+            Ask heavy = scene.edit(TABLE, Edit.Op.PUT, "wide", "a=" + MEGABYTE);
+            CompletableFuture<Long> first = scene.start(heavy);
+            CompletableFuture<Long> light = scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2"));
+            scene.outside.sleep(100);
+            scene.committer().crash();
+            packs.stop();
+            assertRefused(ErrorCode.UNAVAILABLE, () -> scene.outside.await(first));
+            assertThat(scene.outside.await(light)).isEqualTo(2);
+            assertThat(scene.send(heavy)).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void forwardedLookupEndsInTwoSecondsWhicheverCopyIsFrozen() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            for (String holder : scene.front.engine.node().placement(TABLE).holders()) {
+                scene.cluster.machine(holder).life.pause(5000);
+                CompletableFuture<Answer> reached = lookUp(scene, TABLE, 1, List.of("k0"));
+                CompletableFuture<Answer> ahead = lookUp(scene, TABLE, 2, List.of("k0"));
+                scene.outside.sleep(500);
+                assertThat(reached).isCompleted();
+                scene.outside.sleep(Lookups.MAX_WAIT_MILLIS - 500 + 20);
+                assertThat(ahead).isDone();
+                assertRefused(ErrorCode.VERSION_NOT_REACHED, () -> scene.outside.await(ahead));
+                scene.outside.sleep(6000);
+            }
+        });
+    }
+
+    @Test
+    void descriptionCountsTheRowsOfItsOwnVersion() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            scene.put("second", "a=2");
+            Network.Hold count = scene.network.holdRequests(starting("Count-rows"));
+            CompletableFuture<Tables.Description> described =
+                    scene.front.serve(engine -> engine.tables().describe(TABLE));
+            scene.outside.sleep(100);
+            scene.put("third", "a=3");
+            scene.outside.sleep(100);
+            count.release();
+            Tables.Description description = scene.outside.await(described);
+            assertThat(description.rows())
+                    .isEqualTo(3)
+                    .isEqualTo(description.table().version());
+        });
+    }
+
+    private static CompletableFuture<Answer> lookUp(Scene scene, TableName table, long version, List<String> keys) {
+        Lookups.Lookup lookup = new Lookups.Lookup(table, Keys.of(keys), version, Lookups.MAX_WAIT_MILLIS);
+        return scene.front.serve(engine -> Readers.lookUp(engine, lookup));
+    }
+
+    private static long used(Machine machine) {
+        return machine.engine.budget().usedBytes();
+    }
+
+    private static void awaitIdle(Scene scene) {
+        scene.cluster.within(
+                20_000,
+                "every charge is given back",
+                () -> scene.cluster.machines.stream().allMatch(machine -> used(machine) == 0));
+    }
+}

@@ -1,0 +1,132 @@
+package almanac.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Engine;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Problem;
+import almanac.engine.TableName;
+import almanac.engine.access.Grant.Access;
+import almanac.engine.serve.Allowance;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.format.Keys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** One {@code POST /v1/lookup}. It leaves its event loop once it has done as much there as one light lookup may. */
+final class LookupBatch {
+    private static final List<String> ITEM_FIELDS = List.of("tenant", "table", "keys", "min_version", "wait_ms");
+    private static final int MAX_KEYS = 10 * Limits.KEYS_PER_LOOKUP;
+    /** What a lookup that missed the fast path counts as. Most cost nothing there, and a few a whole light lookup. */
+    private static final int MISS_BYTES = Limits.LIGHT_BYTES / 16;
+
+    private final Engine engine;
+    private final Exchange exchange;
+    private final Allowance allowance;
+    private final long waitMillis;
+    private final List<Fields> lookups = new ArrayList<>();
+    /** For each lookup that has begun, what makes the steps that write its result. */
+    private final List<CompletableFuture<Function<AnswerJson, BooleanSupplier>>> results = new ArrayList<>();
+
+    private final AtomicLong replyBytes = new AtomicLong(16);
+
+    LookupBatch(Engine engine, Exchange exchange, Fields batch) {
+        this.engine = engine;
+        this.exchange = exchange;
+        allowance = new Allowance(engine.node().scheduler(), exchange.charge());
+        waitMillis = batch.number("wait_ms", Lookups.MAX_WAIT_MILLIS);
+        int keyCount = 0;
+        for (Object item : batch.list("lookups")) {
+            lookups.add(Fields.ofObject(item, "A lookup", ITEM_FIELDS));
+            keyCount += lookups.getLast().list("keys").size();
+        }
+        if (keyCount > MAX_KEYS) {
+            throw ErrorCode.TOO_LARGE.because(
+                    "A batch of lookups has at most " + MAX_KEYS + " keys. Split it into several.");
+        }
+    }
+
+    CompletableFuture<Reply> answer() {
+        CompletableFuture<?> begun = beginSome(1)
+                ? exchange.inTurn(() -> {
+                    boolean more = true;
+                    while (more) {
+                        more = engine.node().compute(() -> beginSome(8));
+                    }
+                    return more;
+                })
+                : completedFuture(false);
+        return begun.thenCompose(_ -> CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)))
+                .thenComposeAsync(_ -> render(), exchange::onLoop);
+    }
+
+    /** Begins as much work as so many light lookups at their largest, and returns whether any is left. */
+    private boolean beginSome(int lights) {
+        long bytes = 0;
+        while (results.size() < lookups.size() && bytes < (long) lights * Limits.LIGHT_BYTES) {
+            Fields lookup = lookups.get(results.size());
+            Keys keys = Keys.of(lookup.texts("keys"));
+            long before = replyBytes.get();
+            CompletableFuture<Answer> answered = begin(lookup, keys);
+            results.add(answered.handle((answer, failure) -> result(keys, answer, failure)));
+            long keyBytes = (long) keys.count() * Limits.LIGHT_BYTES / Lookups.LIGHT_KEYS;
+            bytes += Math.max(keyBytes, replyBytes.get() - before) + (answered.isDone() ? 0 : MISS_BYTES);
+        }
+        return results.size() < lookups.size();
+    }
+
+    private CompletableFuture<Answer> begin(Fields lookup, Keys keys) {
+        String tenant = lookup.requiredText("tenant");
+        String table = lookup.requiredText("table");
+        try {
+            exchange.grant().require(tenant, Access.READ);
+            if (replyBytes.get() > Allowance.MAX_REPLY_BYTES) {
+                throw Allowance.replyTooLarge();
+            }
+            return LookupRoutes.answer(
+                    engine, exchange, new TableName(tenant, table), keys, lookup, waitMillis, () -> allowance);
+        } catch (AlmanacException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Function<AnswerJson, BooleanSupplier> result(Keys keys, Answer answer, Throwable failure) {
+        if (failure == null
+                && replyBytes.addAndGet(AnswerJson.expectedBytes(keys, answer)) <= Allowance.MAX_REPLY_BYTES) {
+            return json -> json.rows(keys, answer);
+        }
+        Problem problem = Failures.problemOf(failure == null ? Allowance.replyTooLarge() : failure);
+        return json -> () -> {
+            json.error(problem);
+            return false;
+        };
+    }
+
+    private CompletableFuture<Reply> render() {
+        AnswerJson json = new AnswerJson(replyBytes.get()).literal("{\"results\":[");
+        return json.send(exchange, replyBytes.get(), new BooleanSupplier() {
+            private int written;
+            private BooleanSupplier current = () -> false;
+
+            @Override
+            public boolean getAsBoolean() {
+                if (current.getAsBoolean()) {
+                    return true;
+                }
+                if (written == results.size()) {
+                    json.literal("]}");
+                    return false;
+                }
+                current = results.get(written).resultNow().apply(written++ == 0 ? json : json.literal(","));
+                return true;
+            }
+        });
+    }
+}

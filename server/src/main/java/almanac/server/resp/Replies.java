@@ -1,0 +1,126 @@
+package almanac.server.resp;
+
+import almanac.engine.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's replies that haven't left yet, in order. One that had to wait is written only when its turn has come, a
+ * slice at a time, and no faster than the client reads. It belongs to the connection's event loop.
+ */
+final class Replies {
+    private static final int MAX_QUEUED = 256;
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+    /** A place in the order. It is empty while its command waits. */
+    static final class Slot {
+        private @Nullable ByteBuf written;
+        private @Nullable BooleanSupplier steps;
+        private Session.@Nullable Later later;
+
+        /** Each step writes a slice, and says whether more follows. */
+        void fill(BooleanSupplier writing) {
+            steps = writing;
+        }
+    }
+
+    private final Deque<Slot> queue = new ArrayDeque<>();
+    private final Channel channel;
+    private final RespWriter out;
+    private int awaitedKeys;
+    private int holdingUp;
+    private long queuedBytes;
+
+    Replies(Channel channel, RespWriter out) {
+        this.channel = channel;
+        this.out = out;
+    }
+
+    boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    /** Whether further commands may run. */
+    boolean hasRoom() {
+        return holdingUp == 0
+                && queue.size() < MAX_QUEUED
+                && awaitedKeys < Limits.KEYS_PER_LOOKUP
+                && queuedBytes < MAX_QUEUED_BYTES
+                && channel.isWritable();
+    }
+
+    /** The bytes that are written, and that the socket hasn't taken. */
+    long unsentBytes() {
+        ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+        return unsent == null ? 0 : queuedBytes + unsent.totalPendingWriteBytes();
+    }
+
+    /** Sends what the writer holds, or queues it behind the replies that are still to come. */
+    void add() {
+        if (out.size() == 0 || !channel.isActive()) {
+            out.truncate(0);
+        } else if (queue.isEmpty()) {
+            channel.write(out.take(channel), channel.voidPromise());
+        } else {
+            Slot slot = new Slot();
+            queuedBytes += out.size();
+            slot.written = out.take(channel);
+            queue.add(slot);
+        }
+    }
+
+    Slot reserve(Session.Later later) {
+        Slot slot = new Slot();
+        slot.later = later;
+        queue.add(slot);
+        awaitedKeys += later.keys();
+        holdingUp += later.holdsUpOthers() ? 1 : 0;
+        return slot;
+    }
+
+    /** Sends those that are ready, up to about a slice of new writing. Returns whether more could go at once. */
+    boolean sendReady() {
+        int bytes = 0;
+        for (Slot first = queue.peek(); first != null; first = queue.peek()) {
+            if (first.written != null) {
+                queuedBytes -= first.written.readableBytes();
+                channel.write(first.written, channel.voidPromise());
+                queue.remove();
+            } else if (first.steps == null || !channel.isWritable()) {
+                return false;
+            } else if (bytes >= RespWriter.SLICE_BYTES) {
+                return true;
+            } else {
+                boolean more = first.steps.getAsBoolean();
+                bytes += out.size();
+                channel.write(out.take(channel), channel.voidPromise());
+                if (!more) {
+                    end(queue.remove());
+                }
+            }
+        }
+        return false;
+    }
+
+    void discard() {
+        for (Slot slot = queue.poll(); slot != null; slot = queue.poll()) {
+            if (slot.written != null) {
+                slot.written.release();
+            }
+            end(slot);
+        }
+    }
+
+    private void end(Slot slot) {
+        if (slot.later != null) {
+            awaitedKeys -= slot.later.keys();
+            holdingUp -= slot.later.holdsUpOthers() ? 1 : 0;
+            slot.later.charge().close();
+        }
+    }
+}
