@@ -20,8 +20,12 @@ public record Builders(Members members, Catalog catalog) {
     /** Any thread. */
     public List<String> ranked(TableName table) {
         return members.liveFirst(members.ranked(Role.BUILD, table.toString()).stream()
-                .sorted(Comparator.comparing(builder -> catalog.has(Unsound.FAMILY.key(builder))))
+                .sorted(Comparator.comparing(builder -> !isSound(builder)))
                 .toList());
+    }
+
+    boolean isSound(String builder) {
+        return !catalog.has(Unsound.FAMILY.key(builder));
     }
 
     void mark(String builder, boolean sound) {

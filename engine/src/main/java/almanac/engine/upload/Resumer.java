@@ -170,20 +170,27 @@ final class Resumer {
         }
     }
 
-    /** After a failure of this builder's own, has another try, or this one if it is alone. The last failure is the end. */
+    /**
+     * After a failure of this builder's own, has another try, or this one if it is alone. The last failure is the end.
+     * None counts while a sound builder is only away.
+     */
     private Outcome passOn(UploadWorkflow workflow, AlmanacException failure) {
         Upload upload = workflow.upload();
+        List<String> others = builders.ranked(upload.table()).stream()
+                .filter(builder -> !builder.equals(node.id()))
+                .toList();
+        List<String> sound = others.stream().filter(builders::isSound).toList();
+        if (!sound.isEmpty() && !node.members().isLive(sound.getFirst())) {
+            throw failure;
+        }
         if (upload.progress().attempts().size() >= MAX_ATTEMPTS) {
             return workflow.fail(failure.problem());
         }
         Versioned<Upload> record = log.record(upload.table(), upload.id());
         if (record.value() != null && record.get().progress().equals(upload.progress())) {
             ownAttempts.remove(upload.id());
-            String next = builders.ranked(upload.table()).stream()
-                    .filter(builder ->
-                            !builder.equals(node.id()) && node.members().isLive(builder))
-                    .findFirst()
-                    .orElse(node.id());
+            String next =
+                    others.stream().filter(node.members()::isLive).findFirst().orElse(node.id());
             Upload.Progress passed =
                     upload.progress().passedTo(next, upload.progress().attempts());
             node.catalog().swap(new Transaction().replace(record, upload.at(passed)));

@@ -39,6 +39,21 @@ class FailingBuildersTest {
     }
 
     @Test
+    void uploadWaitsForTheSoundBuilderThatIsAway() {
+        Scene.large(scene -> {
+            Machine away = scene.cluster.machine("build-2");
+            away.crash();
+            scene.outside.sleep(2000);
+            scene.front.sorter.breakDisk();
+            long id = commit(scene);
+            scene.outside.sleep(20_000);
+            away.start();
+
+            assertThat(end(scene, id).state()).isEqualTo(Upload.State.COMMITTED);
+        });
+    }
+
+    @Test
     void uploadThatFailsOnEveryBuilderEndsWithTheCause() {
         Scene.large(scene -> {
             scene.cluster.with(Role.BUILD).forEach(builder -> builder.sorter.breakDisk());

@@ -37,6 +37,7 @@ final class Nemesis {
                 this::fillDisks));
         kinds.removeIf(_ -> dice.chance(0.3));
         kinds.add(this::slowDown);
+        kinds.add(this::breakScratchDisk);
     }
 
     /** Returns once the time is up and every fault has ended. */
@@ -130,6 +131,13 @@ final class Nemesis {
 
     private void rot() {
         dice.among(cluster.with(Role.SERVE)).disk.rotOne();
+    }
+
+    private void breakScratchDisk() {
+        Machine builder = cluster.with(Role.BUILD).getFirst();
+        cluster.world.note(builder.id, "loses its scratch disk");
+        builder.sorter.breakDisk();
+        forAWhile(builder.sorter::mendDisk);
     }
 
     private void jumpClock() {

@@ -69,7 +69,7 @@ final class CopyDisk {
         try {
             trash.add(path);
         } catch (IOException e) {
-            LOG.warn("{} can't be deleted", path, e);
+            LOG.warn("{} can't be deleted until the next start: {}", path, e.toString());
         }
     }
 }
