@@ -15,10 +15,12 @@ import static almanac.checker.nemesis.Kind.STORES_DOWN;
 import almanac.checker.record.Entry.Recovered;
 import almanac.checker.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,11 @@ final class Backups {
             backUp();
             Damage.inflict(folder.resolve("objects"), new Random(scene.random().nextLong()));
         }
+        if (kind == Kind.BACKUP_UNDER_WRONG_CLOCK) {
+            // By its name and its time, this one stays the newest.
+            beginWithClockOffBy("+30d").awaitSuccess();
+            Thread.sleep(3000);
+        }
         long backupStart = scene.nowMicros();
         workload.rememberWrites();
         if (!leavesBackup(kind)) {
@@ -83,6 +90,7 @@ final class Backups {
                 (kind == Kind.INTERRUPTED_RECOVER ? kind : Kind.RECOVER).label(),
                 local.cluster().nodes(),
                 start);
+        local.operate("token", "resume");
         workload.resume();
     }
 
@@ -92,6 +100,11 @@ final class Backups {
             return false;
         }
         long start = scene.nowMicros();
+        if (kind == Kind.BACKUP_UNDER_WRONG_CLOCK) {
+            beginWithClockOffBy(scene.pick(List.of("-12h", "+0"))).awaitSuccess();
+            scene.note(kind.label(), List.of(), start);
+            return true;
+        }
         Set<String> earlier = names(folder, ".backup");
         Command backup = beginAndFreeze();
         Faults faults = new Faults(scene);
@@ -134,6 +147,25 @@ final class Backups {
 
     private Command begin() throws IOException {
         return local.begin("backup", folder.toString(), "--keep=2");
+    }
+
+    private Command beginWithClockOffBy(String offset) throws IOException {
+        List<String> environment = List.of(
+                "env",
+                "LD_PRELOAD=" + fakeTime().orElseThrow(),
+                "FAKETIME=" + offset,
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0",
+                "NO_FAKE_STAT=1");
+        return local.beginUnder(environment, "backup", folder.toString(), "--keep=2");
+    }
+
+    /** Where Debian's libfaketime is, if it is installed. */
+    static Optional<Path> fakeTime() {
+        return names(Path.of("/usr/lib"), "").stream()
+                .map(architecture -> Path.of("/usr/lib", architecture, "faketime/libfaketimeMT.so.1"))
+                .filter(Files::exists)
+                .findFirst();
     }
 
     /** A backup of these tables is over in a moment, so it is held just after it has begun to write. */

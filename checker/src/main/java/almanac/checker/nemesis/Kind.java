@@ -50,6 +50,7 @@ public enum Kind {
     BACKUP_UNDER_FAULT,
     BACKUP_IN_OUTAGE,
     BACKUP_OVER_DAMAGE,
+    BACKUP_UNDER_WRONG_CLOCK,
     RECOVER,
     INTERRUPTED_RECOVER;
 
@@ -83,6 +84,7 @@ public enum Kind {
                 !local.cluster().withRole("store").isEmpty();
             case GROW_STORES, SHRINK_STORES ->
                 local.cluster().nodes().stream().anyMatch(node -> node.roles().equals(List.of("store")));
+            case BACKUP_UNDER_WRONG_CLOCK -> Backups.fakeTime().isPresent();
             case S3_DOWN, S3_FROZEN, S3_CUTS, S3_THROTTLED -> local.s3().isPresent();
             default -> true;
         };

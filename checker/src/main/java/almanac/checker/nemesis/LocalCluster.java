@@ -101,7 +101,13 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     Command begin(String... words) throws IOException {
-        return launch(words(List.of(words), List.of("--dir=" + home)));
+        return beginUnder(List.of(), words);
+    }
+
+    /** @param wrapper a command that runs the rest, such as {@code env} */
+    Command beginUnder(List<String> wrapper, String... words) throws IOException {
+        return launch(Stream.concat(wrapper.stream(), words(List.of(words), List.of("--dir=" + home)).stream())
+                .toList());
     }
 
     /** Runs one of the operator's commands, which may start and stop nodes. */
@@ -264,9 +270,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     boolean pointersAreReady(List<Node> members) {
-        JsonNode nodes = http.send(members.getFirst(), Message.of("GET", "/v1/status"), TIMEOUT)
-                .json()
-                .path("nodes");
+        JsonNode nodes =
+                http.send(members.getFirst(), askStatus(), TIMEOUT).json().path("nodes");
         return members.stream()
                 .allMatch(member -> nodes.valueStream()
                         .anyMatch(status -> status.path("id").asString().equals(member.id())
@@ -277,8 +282,13 @@ public final class LocalCluster implements AutoCloseable {
         return http.send(node, Message.of("GET", "/health"), TIMEOUT);
     }
 
+    /** A recovery changes the admin token. */
+    private Message askStatus() {
+        return Message.of("GET", "/v1/status").with("Authorization", "Bearer " + cluster.adminToken());
+    }
+
     private Http.Reply status() {
-        return http.send(cluster.nodes().getFirst(), Message.of("GET", "/v1/status"), TIMEOUT);
+        return http.send(cluster.nodes().getFirst(), askStatus(), TIMEOUT);
     }
 
     /** What keeps the cluster from bearing the next fault, if anything. */

@@ -42,6 +42,7 @@ final class Operator {
                     BACKUP_UNDER_FAULT,
                     BACKUP_IN_OUTAGE,
                     BACKUP_OVER_DAMAGE,
+                    BACKUP_UNDER_WRONG_CLOCK,
                     RECOVER,
                     INTERRUPTED_RECOVER -> new Backups(scene).recoverAfter(kind);
             default -> throw new IllegalArgumentException("Not an operation: " + kind);

@@ -71,6 +71,9 @@ public sealed interface Request {
     /** A lookup with a token that was revoked by then, or before the load began if that is 0. */
     record Revoked(long byMicros) implements Request {}
 
+    /** An edit of a table that never exists, with a token whose revocation had been answered. */
+    record RevokedWrite() implements Request {}
+
     record Edit(String op, String key, @Nullable Map<String, String> row) {}
 
     /** A row as it was read, with its ETag. */

@@ -93,9 +93,25 @@ final class Backup {
                 .min(Comparator.comparingInt(
                         each -> misfit.applyAsInt(start(lost.model, each, lostWrites, writes, new Report()))))
                 .orElse(highest);
+        checkTokens(calls, lost.firstVersion, versions[0], highest);
         earliestMicros = Math.max(earliestMicros, lost.possible.reached(version));
         latestMicros = Math.min(latestMicros, lost.known.reached(highest + 1));
         return Optional.of(start(lost.model, version, lostWrites, writes, report));
+    }
+
+    /** The backup holds the lost cluster's versions from {@code oldest} to one between {@code least} and {@code most}. */
+    private void checkTokens(List<Call> calls, long oldest, long least, long most) {
+        for (Call call : calls) {
+            if (call.request() instanceof Request.Lookup lookup && call.settled() && lookup.minVersion() < jump) {
+                boolean refused = call.code().equals("version_expired");
+                if (lookup.minVersion() > most) {
+                    report.saw("lookups for a write that a recovery lost");
+                    report.check(Promise.TOKENS, refused, () -> "The backup ends by version " + most + ": " + call);
+                } else if (lookup.minVersion() >= oldest && lookup.minVersion() <= least) {
+                    report.check(Promise.TOKENS, !refused, () -> "The backup has version " + least + ": " + call);
+                }
+            }
+        }
     }
 
     private static boolean shows(Call export, Model model, long version) {

@@ -46,6 +46,8 @@ final class Reads {
         for (Call read : reads) {
             if (read.request() instanceof Request.Revoked revoked) {
                 checkRevoked(read, revoked.byMicros());
+            } else if (read.request() instanceof Request.RevokedWrite) {
+                report.check(Promise.REVOKED, read.status() == 401 || !read.settled(), read::toString);
             } else if (read.request() instanceof Request.Granted) {
                 report.check(Promise.REFUSALS, answered(read) || !read.settled(), read::toString);
             } else if (!answered(read)) {
@@ -177,6 +179,7 @@ final class Reads {
             case "table_not_found" -> refusals.missing(first, last) || wasDropped;
             case "version_expired" ->
                 switch (read.request()) {
+                    case Lookup lookup -> lookup.minVersion() > 0 && lookup.minVersion() < history.firstVersion;
                     case Scan _ -> wasDropped || refusals.expired(asked == null ? first : asked, micros);
                     case Request.HeldEdits _ -> refusals.expired(first, micros);
                     case Request.Changes changes -> history.commitExpired(changes.after() + 2, micros);

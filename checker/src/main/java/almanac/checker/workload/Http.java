@@ -58,7 +58,7 @@ public final class Http implements AutoCloseable {
             return new Message(method, path, BodyPublishers.ofString(Json.MAPPER.writeValueAsString(json)), Map.of());
         }
 
-        Message with(String header, String value) {
+        public Message with(String header, String value) {
             Map<String, String> more = new HashMap<>(headers);
             more.put(header, value);
             return new Message(method, path, body, more);

@@ -24,7 +24,7 @@ final class Tokens {
     void grantAndRevoke(RandomGenerator random) {
         Token token;
         try {
-            token = admin.createToken(session.tenant, Token.Access.READ);
+            token = admin.createToken(session.tenant, Token.Access.WRITE);
             use(session, random, token.secret(), new Request.Granted());
             admin.revokeToken(session.tenant, token.id());
         } catch (AlmanacClientException _) {
@@ -32,9 +32,18 @@ final class Tokens {
         }
         Request revoked = new Request.Revoked(session.recorder.nowMicros());
         for (int use = 0; use < USES_AFTER_REVOKING; use++) {
+            write(random, token.secret());
             Session.pause(500);
             use(session, random, token.secret(), revoked);
         }
+    }
+
+    /** Only a commit can tell that the table is missing, so a 404 shows that the token got that far. */
+    private void write(RandomGenerator random, String secret) {
+        Message message =
+                Message.of("DELETE", session.path() + "-absent/rows/k").with("Authorization", "Bearer " + secret);
+        session.call(
+                session.anyNode(random), "", Step.READ, new Request.RevokedWrite(), message, Reader.LOOKUP_TIMEOUT);
     }
 
     static void use(Session session, RandomGenerator random, String secret, Request request) {

@@ -38,7 +38,6 @@ public final class Workload implements AutoCloseable {
     private final Recorder recorder;
     private final Http http;
     private final String revokedToken;
-    private final Almanac admin;
     private final Almanac library;
     private final Lookups client;
     private final SplittableRandom seeds;
@@ -60,20 +59,23 @@ public final class Workload implements AutoCloseable {
         this.editFactor = editFactor;
         this.cluster = current;
         Cluster cluster = current.get();
-        ClientOptions options = ClientOptions.DEFAULT.withTls(cluster.tls());
         this.recorder = recorder;
         seeds = new SplittableRandom(seed);
         tenant = "check-" + recorder.nowMicros();
-        List<URI> urls = cluster.nodes().stream().map(Node::url).toList();
-        admin = Almanac.connect(urls, cluster.adminToken(), options);
+        Almanac admin = connect(cluster, cluster.adminToken());
         admin.createTenant(tenant);
         Token revoked = admin.createToken(tenant, Token.Access.WRITE);
         admin.revokeToken(tenant, revoked.id());
         revokedToken = revoked.secret();
         http = new Http(cluster, admin.createToken(tenant, Token.Access.WRITE).secret());
-        library = Almanac.connect(urls, http.token, options);
+        library = connect(cluster, http.token);
         client = library.openLookups();
         recorder.add(new Entry.Run(tenant, seed, cluster.historySeconds()));
+    }
+
+    private static Almanac connect(Cluster cluster, String token) {
+        List<URI> urls = cluster.nodes().stream().map(Node::url).toList();
+        return Almanac.connect(urls, token, ClientOptions.DEFAULT.withTls(cluster.tls()));
     }
 
     /** Returns once every table has its first file and the load is running. */
@@ -127,7 +129,12 @@ public final class Workload implements AutoCloseable {
 
     private void startLoad() {
         every(50, 32, new Batches(tables.stream().map(Clients::session).toList())::send);
-        every(2000, 8, new Tokens(admin, tables.getFirst().session())::grantAndRevoke);
+        every(
+                2000,
+                8,
+                new Tokens(
+                        connect(cluster.get(), cluster.get().adminToken()),
+                        tables.getFirst().session())::grantAndRevoke);
         for (Clients table : tables) {
             Profile profile = table.session().profile;
             Reader reader = table.reader();

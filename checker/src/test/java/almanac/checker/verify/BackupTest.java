@@ -7,6 +7,7 @@ import almanac.checker.record.Digest;
 import almanac.checker.record.Entry;
 import almanac.checker.record.Entry.Step;
 import almanac.checker.record.Request;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,8 +24,11 @@ class BackupTest extends DoctoredRecord {
         recovered("table", JUMP, "x");
         call("first", Step.WRITE, put("x"), 200, "{'version':2}");
         call("second", Step.WRITE, put("y"), 200, "{'version':1001}");
-        lookup(3, JUMP + 1, "y");
+        lookup(2, JUMP + 1, "y");
+        call("", Step.READ, new Request.Lookup(List.of(KEY), 3, Request.Route.KEYS), 410, error("version_expired"));
         assertThat(broken()).isEmpty();
+        lookup(3, JUMP + 1, "y");
+        assertThat(broken()).containsExactly(Promise.TOKENS);
     }
 
     @Test

@@ -265,6 +265,14 @@ class VerifierTest extends DoctoredRecord {
     }
 
     @Test
+    void catchesARevokedTokenWhoseWriteReachesTheCommit() {
+        call("", Step.READ, new Request.RevokedWrite(), 401, error("unauthorized"));
+        assertThat(broken()).isEmpty();
+        call("", Step.READ, new Request.RevokedWrite(), 404, error("table_not_found"));
+        assertThat(broken()).containsExactly(Promise.REVOKED);
+    }
+
+    @Test
     void catchesANewTokenThatIsRefused() {
         call("", Step.READ, new Request.Granted(), 401, error("unauthorized"));
         assertThat(broken()).containsExactly(Promise.REFUSALS);
