@@ -354,6 +354,19 @@ describe("the web page", { timeout: 600_000 }, () => {
     assert.deepEqual(await storedRows(), ["web-1,core,tin", "web-2,by hand,later", "web-3,search,bronze"]);
   });
 
+  it("ends a clash in favour of the edit", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "fixed" });
+    await colleagueSets("web-3", { tier: "dropped" });
+    await cluster.call("POST", `${table}/replace`, "host,team,tier\nweb-1,core,tin\n");
+    await visit(`#/tenants/acme/${name}/clashes`, writeToken);
+    await button("Keep web-1").click();
+    await button("Keep web-1").waitFor({ state: "detached" });
+    await button("Keep web-3").click();
+    await see("No clashes");
+    assert.deepEqual(await storedRows(), ["web-1,core,fixed", "web-3,search,dropped"]);
+  });
+
   it("checks the number of rows, and renames a column with its edits", async () => {
     const rows = Array.from({ length: 100 }, (_, index) => `k${index},v\n`).join("");
     await openTable(`key,old\n${rows}`);

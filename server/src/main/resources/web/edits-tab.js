@@ -2,10 +2,10 @@
 
 import { hasCode } from "./api.js";
 import { changesTable } from "./changes.js";
-import { confirm, toast } from "./dialogs.js";
+import { confirm, toast, toastError } from "./dialogs.js";
 import { badge, button, element, emptyState, errorNote, fill } from "./dom.js";
 import { brief, cellOf, count } from "./format.js";
-import { clearAll, clearOne, listEdits } from "./held-edits.js";
+import { clearAll, clearOne, keepOne, listEdits } from "./held-edits.js";
 import { mayWrite } from "./session.js";
 
 const EDITS_PER_PAGE = 50;
@@ -30,7 +30,7 @@ export function editsTab(table, onlyClashes, signal) {
       if (index === 0) seenVersion = table.version;
       const page = await listEdits(table, onlyClashes, cursors[index], EDITS_PER_PAGE);
       cursors = [...cursors.slice(0, index + 1), page.next_cursor];
-      fill(list, page.edits.length > 0 ? editsTable(table, page.edits, askToClear) : noEdits(onlyClashes));
+      fill(list, page.edits.length > 0 ? editsTable(table, page.edits, askToClear, keep) : noEdits(onlyClashes));
       previous.disabled = index === 0;
       next.disabled = !page.next_cursor;
       all.disabled = page.edits.length === 0;
@@ -41,14 +41,20 @@ export function editsTab(table, onlyClashes, signal) {
     if (document.activeElement === document.body) list.focus();
   };
 
+  const reload = () => table.refresh().then(() => load(0));
+
   const askToClear = async (/** @type {HeldEdit} */ edit) => {
     const action = () => clearOne(table, edit);
     const question = { title: "Clear this row's edits?", accept: "Clear", danger: true, action };
     const effect = edit.file_row ? "It follows the last file again." : "The last file lacks it, so it is removed.";
     const change = { key: edit.key, before: edit.row, after: edit.file_row };
     if (await confirm(question, element("p", {}, effect), changesTable([change]))) toast(`Cleared ${brief(edit.key)}`);
-    await table.refresh();
-    await load(0);
+    await reload();
+  };
+
+  const keep = async (/** @type {HeldEdit} */ edit) => {
+    await keepOne(table, edit).then(() => toast(`Kept the edits of ${brief(edit.key)}`), toastError);
+    await reload();
   };
 
   const askToClearAll = async () => {
@@ -58,8 +64,7 @@ export function editsTab(table, onlyClashes, signal) {
       "All edits of those rows end, on every page of this list, and the rows follow the last file again. " +
       `Rows that it lacks are removed. To get the edits back, restore version ${seenVersion} in the history.`;
     await confirm({ title, accept: "Clear them", danger: true, action }, element("p", {}, effect));
-    await table.refresh();
-    await load(0);
+    await reload();
   };
 
   const previous = button("‹", () => load(cursors.length - 3), { ariaLabel: "Previous page", ariaKeyShortcuts: "[" });
@@ -87,7 +92,7 @@ export function editsTab(table, onlyClashes, signal) {
       "p",
       "muted",
       "Uploads leave these edits in place. A clash is an edit whose value a later file also changed. ",
-      "To keep your value and end the clash, save the edit again.",
+      "“Keep” ends the clash in favour of the edit, and “Clear” lets the row follow the file.",
     ),
     list,
   );
@@ -104,15 +109,17 @@ function noEdits(onlyClashes) {
  * @param {Table} table
  * @param {HeldEdit[]} edits
  * @param {(edit: HeldEdit) => unknown} clear
+ * @param {(edit: HeldEdit) => unknown} keep
  */
-function editsTable(table, edits, clear) {
+function editsTable(table, edits, clear, keep) {
   const headings = ["State", table.description?.key ?? "Key", "Column", "In the table", "In the last file", "Version"];
   const head = element("tr", {}, ...[...headings, ""].map((heading) => element("th", { scope: "col" }, heading)));
   const groups = edits.map((edit) => {
     const places = placesOf(edit, table.description?.key);
     const spanning = (/** @type {Content} */ content) => element("td", { rowSpan: places.length }, content);
-    const ariaLabel = `Clear ${brief(edit.key)}`;
-    const action = mayWrite() && button("Clear", () => clear(edit), { className: "quiet", ariaLabel });
+    const action = (/** @type {string} */ label, /** @type {typeof clear} */ run) =>
+      button(label, () => run(edit), { className: "quiet", ariaLabel: `${label} ${brief(edit.key)}` });
+    const actions = mayWrite() && element("div", "actions", action("Clear", clear), edit.clash && action("Keep", keep));
     const lines = places.map((place, index) => {
       const cells = place.map((content) => element("td", {}, content));
       if (index > 0) return element("tr", {}, ...cells);
@@ -124,7 +131,7 @@ function editsTable(table, edits, clear) {
         spanning(key),
         ...cells,
         spanning(`${edit.version}`),
-        spanning(action),
+        spanning(actions),
       );
     });
     return element("tbody", {}, ...lines);

@@ -1,6 +1,7 @@
 // The edits that a table holds against its last file: which cells they hold, and ending them.
 
 import { read } from "./api.js";
+import { cellOf } from "./format.js";
 
 const KEYS_PER_BATCH = 1000;
 const KEYS_PER_LOOKUP = 100;
@@ -43,9 +44,31 @@ function clear(table, keys) {
  * @param {HeldEdit} seen
  */
 export async function clearOne(table, seen) {
+  await requireUnchanged(table, seen);
+  await clear(table, [seen.key]);
+}
+
+/**
+ * Saves an edit again, which ends its clash.
+ * @param {Table} table
+ * @param {HeldEdit} seen
+ */
+export async function keepOne(table, seen) {
+  const { key, row, columns } = seen;
+  const cells = row && Object.fromEntries(columns.map((column) => [column, cellOf(row, column)]));
+  const isWhole = row && !seen.file_row && columns.length === Object.keys(row).length - 1;
+  const edit = cells ? { op: isWhole ? "put" : "patch", key, row: cells } : { op: "delete", key };
+  await requireUnchanged(table, seen);
+  await table.commit("POST", "/edits", { body: { edits: [edit] } });
+}
+
+/**
+ * @param {Table} table
+ * @param {HeldEdit} seen
+ */
+async function requireUnchanged(table, seen) {
   const now = (await marksOf(table, [seen.key])).get(seen.key);
-  if (now && now.version > seen.version) throw new Error("Someone has edited this row since. Look at it again first.");
-  if (now) await clear(table, [seen.key]);
+  if (now?.version !== seen.version) throw new Error("Someone has edited this row since. Look at it again first.");
 }
 
 /**

@@ -31,6 +31,6 @@ export function readingFields(controls) {
     field("Spaces around cells", controls.trim),
     field("Quotes", controls.quote),
     field("Backslashes", controls.escape),
-    field("Repeated headers, footers", controls.report_lines),
+    field("Extra headers, footers", controls.report_lines),
   );
 }

@@ -49,6 +49,7 @@ public final class OtherFormats {
             new Format(
                     "(?i)\\s*<(!doctype html|(html|head|body|meta|script|title|h1)(\\s|>(?![,;|\t])))",
                     "an HTML page, perhaps from a download that failed. Send the CSV itself." + IF_CSV),
+            new Format("\\s*```\\w*[\r\n]", "a Markdown code block. Remove the lines of backticks around the table."),
             new Format("(?i)\\s*<(\\?xml|!--|!doctype |\\w+>\\s*<\\w)", "XML or HTML" + CONVERT + IF_CSV),
             new Format(
                     "\\s*(\\{\\s*\"[^\"]*\"\\s*:|\\{\\s*}\\s*$|\\[\\s*(\\{\\s*\"|\\[|\"|]\\s*$))",
