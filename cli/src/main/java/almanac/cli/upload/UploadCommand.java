@@ -93,7 +93,7 @@ public final class UploadCommand extends TableCommand {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
             // Only for a single request can the cluster tell whether a key comes back with the same content.
             if (idempotencyKey.given().isPresent() || (source.sizeBytes() <= pace.partBytes() && !compress)) {
-                return transfer.inOneRequest(idempotencyKey.value());
+                return inOneRequest(table, transfer);
             }
             Optional<String> identity = source.identity();
             if (identity.isEmpty()) {
@@ -105,6 +105,20 @@ public final class UploadCommand extends TableCommand {
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
         }
+    }
+
+    /** A key that the user gave may have been used before, and then gets that run's outcome. */
+    private UploadResult inOneRequest(Table table, Transfer transfer) throws IOException {
+        UploadResult result = transfer.inOneRequest(idempotencyKey.value());
+        try {
+            if (idempotencyKey.given().isPresent() && !options.dryRun && !isLatestUpload(table, result)) {
+                output.remark("This key committed the file as version " + result.version() + ", but the table was"
+                        + " replaced or dropped since. To load the file again, use a new --idempotency-key.");
+            }
+        } catch (AlmanacClientException e) {
+            output.remark("The upload is saved, but it is unknown whether another has replaced it: " + e.getMessage());
+        }
+        return result;
     }
 
     private UploadResult fromFile(Table table, Transfer transfer, Bookmark bookmark)
