@@ -21,12 +21,13 @@ class RoutesTest {
         AtomicReference<InetSocketAddress> answer = new AtomicReference<>(before);
         AtomicBoolean fetched = new AtomicBoolean();
         Semaphore lookedUp = new Semaphore(-1);
-        try (FakeHttpNode http = new FakeHttpNode(request -> Answer.ok(fetched.getAndSet(true) ? "{}" : PLACEMENT));
+        try (FakeHttpNode http = new FakeHttpNode(request -> Answer.ok(fetched.get() ? "{}" : PLACEMENT));
                 Routes routes = new Routes(Almanac.connect(http.url().toString(), "secret"), (host, port) -> {
                     InetSocketAddress address = answer.get();
                     lookedUp.release();
                     return address;
                 })) {
+            fetched.set(true);
             for (InetSocketAddress next :
                     new InetSocketAddress[] {after, InetSocketAddress.createUnresolved("edge.test", 2)}) {
                 answer.set(next);

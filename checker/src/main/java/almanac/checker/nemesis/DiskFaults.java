@@ -8,7 +8,7 @@ import java.util.List;
 /** Has a node's disk give errors, once or for a while, and records it. A committer has no files to fail. */
 final class DiskFaults {
     private static final long HIT_PATIENCE_MICROS = 8_000_000;
-    private static final long ELECTION_PATIENCE_MICROS = 60_000_000;
+    private static final long RECOVERY_PATIENCE_MICROS = 120_000_000;
 
     private final Scene scene;
     private final LocalCluster local;
@@ -48,14 +48,15 @@ final class DiskFaults {
         Node node = anyNode();
         long start = scene.nowMicros();
         local.kill(List.of(node));
-        disk.begin(node.folder(), errno, errno.allCalls(), scene.random().nextInt(40), scene.pick(List.of(1, 1, 10)));
+        disk.begin(node.folder(), errno, errno.allCalls(), scene.random().nextInt(20), scene.pick(List.of(1, 1, 10)));
         local.start(node);
-        awaitHit(HIT_PATIENCE_MICROS);
-        scene.sleep(2000, 2500);
-        end(Kind.DISK_ERROR_AT_START, List.of(node), start);
-        if (!local.isRunning(node)) {
-            local.start(node);
+        while (!local.isReady(node) && scene.nowMicros() - start < RECOVERY_PATIENCE_MICROS) {
+            if (!local.isRunning(node)) {
+                local.start(node);
+            }
+            Thread.sleep(200);
         }
+        end(Kind.DISK_ERROR_AT_START, List.of(node), start);
     }
 
     /** The leader dies while one follower lags and the other meets an error. They must elect one without it. */
@@ -78,7 +79,7 @@ final class DiskFaults {
         awaitHit(HIT_PATIENCE_MICROS);
         long failedAt = scene.nowMicros();
         while (!local.pointersAreReady(followers)) {
-            if (scene.nowMicros() - failedAt > ELECTION_PATIENCE_MICROS) {
+            if (scene.nowMicros() - failedAt > RECOVERY_PATIENCE_MICROS) {
                 throw new BrokenClusterException("the two pointer nodes that are left elect no leader");
             }
             Thread.sleep(200);

@@ -269,6 +269,10 @@ public final class LocalCluster implements AutoCloseable {
                 .findFirst();
     }
 
+    boolean isReady(Node node) {
+        return http.send(node, Message.of("GET", "/health"), TIMEOUT).status() == 200;
+    }
+
     boolean pointersAreReady(List<Node> members) {
         JsonNode nodes =
                 http.send(members.getFirst(), askStatus(), TIMEOUT).json().path("nodes");

@@ -400,6 +400,7 @@ final class Member implements AutoCloseable {
         RaftRun run = new RaftRun(cluster, node, folder, admission, term, onChange);
         guard.follow(admission.image(), run.map());
         promises = null;
+        progress.startOver();
         state = new State(state.listed(), Phase.RUNNING, random.nextLong(), Position.NONE, false, run, invited);
     }
 

@@ -24,6 +24,12 @@ final class ProgressWatch {
         electionNanos = TimeUnit.MILLISECONDS.toNanos(settings.electionMillis());
     }
 
+    /** A new run gets the whole of its patience. */
+    void startOver() {
+        stalledNanos = 0;
+        checkedAtNanos = System.nanoTime();
+    }
+
     /** Its patience doubles each time that it says so in vain, so that a group that is merely slow gets to finish. */
     boolean isStuck(Census census, boolean hasEntriesToApply) {
         long now = System.nanoTime();
@@ -46,7 +52,6 @@ final class ProgressWatch {
         if (stalledNanos < (elections * electionNanos) << doublings) {
             return false;
         }
-        stalledNanos = 0;
         doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
         return true;
     }
