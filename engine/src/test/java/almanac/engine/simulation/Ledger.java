@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -183,13 +184,18 @@ final class Ledger {
         return new Verdict(verdict.must(), verdict.may(), replaced);
     }
 
-    /** An undo gives columns their old names back. */
+    /** An undo gives columns their old names back. A new column that has taken such a name goes. */
     private Map<String, String> renames(Ask ask, long base, Model table) {
-        if (ask.intent instanceof Intent.Restore restore && restore.isUndo() && table.replacedAt() == base) {
-            return stepOf(base).renames().entrySet().stream()
-                    .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
+        if (!(ask.intent instanceof Intent.Restore restore && restore.isUndo() && table.replacedAt() == base)) {
+            return ask.renames();
         }
-        return ask.renames();
+        Map<String, String> back = new TreeMap<>();
+        stepOf(base).renames().forEach((old, given) -> {
+            back.putIfAbsent(old, "new " + old);
+            back.put(given, old);
+        });
+        back.keySet().removeIf(name -> !name.equals(table.key()) && !table.columns().contains(name));
+        return back;
     }
 
     private Incoming.Way way(Ask ask, Ask.Opening opening, Model incoming) {

@@ -79,6 +79,11 @@ final class Scene {
         play(SHORT_HISTORY_MILLIS, TINY, 8, script);
     }
 
+    /** With those sizes, and the default history. */
+    static void largeForADay(Consumer<Scene> script) {
+        play(DAY_MILLIS, TINY, 8, script);
+    }
+
     private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerFile, Consumer<Scene> script) {
         Settings settings = new Settings(
                 7,

@@ -1,0 +1,122 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.catalog.EditPolicy;
+import almanac.engine.commit.Edit;
+import almanac.engine.history.Reads;
+import almanac.engine.port.Body;
+import almanac.engine.upload.UploadResult;
+import almanac.reference.Count;
+import almanac.reference.RuleCase;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A scene's table, as the worked histories play it. */
+final class ScriptedTable implements RuleCase.Table {
+    private final Scene scene;
+    private final Map<Long, UploadResult> uploads = new HashMap<>();
+
+    ScriptedTable(Scene scene) {
+        this.scene = scene;
+    }
+
+    @Override
+    public RuleCase.Reply upload(List<String> file, Map<String, String> options, List<RuleCase.Edit> during) {
+        String query = options.entrySet().stream().map(Object::toString).collect(Collectors.joining("&"));
+        String[] lines = file.toArray(String[]::new);
+        return reply(() -> {
+            UploadResult result = during.isEmpty() ? inOneRequest(query, lines) : inParts(query, lines, during);
+            uploads.put(result.version(), result);
+            return Replaced.counts(result.edits());
+        });
+    }
+
+    @Override
+    public void edit(List<RuleCase.Edit> edits) {
+        List<Batch.Step> steps = edits.stream()
+                .map(edit -> Edit.of(Edit.Op.valueOf(edit.op().toUpperCase(Locale.ROOT)), edit.key(), Objects.requireNonNullElse(edit.row(), Map.of())))
+                .map(edit -> new Batch.Step(edit, null))
+                .toList();
+        scene.send(scene.auditor.ask(scene.ledger, new Batch(steps)));
+    }
+
+    @Override
+    public void setSettleHours(double hours) {
+        Caller caller = new Caller("admin", "settle " + hours);
+        scene.call(engine -> engine.tables().configure(TABLE, caller, null, null, new EditPolicy(null, hours, null)));
+    }
+
+    @Override
+    public void waitHours(int hours) {
+        scene.passHours(hours);
+    }
+
+    @Override
+    public RuleCase.Reply undo(long version) {
+        return reply(() -> {
+            scene.undo(uploads.get(version));
+            return Map.of();
+        });
+    }
+
+    @Override
+    public RuleCase.Reply restore(long version) {
+        return reply(() -> {
+            scene.restore(version);
+            return Map.of();
+        });
+    }
+
+    @Override
+    public long version() {
+        return scene.ledger.now().version();
+    }
+
+    @Override
+    public List<String> lines() {
+        Export export = scene.outside.await(scene.export(null, 0));
+        return Stream.concat(Stream.of(String.join(",", export.schema.columns())), Scene.lines(export).stream()).toList();
+    }
+
+    @Override
+    public List<String> clashing() {
+        return held(true).stream().map(Reads.HeldEdit::key).sorted().toList();
+    }
+
+    /** As the product lists them, which must be as the model has them. */
+    List<Reads.HeldEdit> held(boolean onlyClashes) {
+        List<Reads.HeldEdit> listed = scene.call(engine -> HeldEdits.read(engine, TABLE, onlyClashes, 2));
+        HeldEdits.check(scene.ledger, scene.ledger.lastStep(), onlyClashes, listed);
+        return listed;
+    }
+
+    private UploadResult inOneRequest(String query, String[] lines) {
+        Ask ask = scene.upload(TABLE, query, lines);
+        Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        return scene.call(engine -> Scene.replace(engine, ask, body));
+    }
+
+    private UploadResult inParts(String query, String[] lines, List<RuleCase.Edit> during) {
+        Scene.OpenUpload upload = scene.open(query, lines);
+        edit(during);
+        return upload.finish();
+    }
+
+    private static RuleCase.Reply reply(Supplier<Map<Count, Long>> request) {
+        try {
+            return new RuleCase.Reply(null, request.get());
+        } catch (AlmanacException e) {
+            Object clashes = e.problem().details().get(Count.CLASHED.field);
+            return new RuleCase.Reply(e.code().code(), clashes instanceof Number rows ? Map.of(Count.CLASHED, rows.longValue()) : Map.of());
+        }
+    }
+}
