@@ -25,6 +25,9 @@ public record RuleOptions(
         @Nullable List<String> renames) {
     public static final RuleOptions UNSTATED = new RuleOptions(null, null, null, null);
 
+    /** The field of a refusal that says that the renames don't fit the table's columns. */
+    static final String RENAME = "rename";
+
     EditPolicy policy() {
         return new EditPolicy(onClash, null, allowShrink);
     }
@@ -35,15 +38,19 @@ public record RuleOptions(
             return List.of();
         }
         if (schema == null) {
-            throw ErrorCode.UNKNOWN_COLUMN.because(
-                    "There is no table yet, and so no column to rename. Leave rename out.");
+            throw ErrorCode.UNKNOWN_COLUMN
+                    .because("There is no table yet, and so no column to rename. Leave rename out.")
+                    .with(RENAME, renames);
         }
         List<Rename> found = renames.stream().map(given -> parse(given, schema)).toList();
         List<String> names = schema.renamed(found).columns();
         if (found.stream().map(Rename::from).distinct().count() < found.size()
                 || names.stream().map(Schema::fold).distinct().count() < names.size()) {
-            throw ErrorCode.INVALID_REQUEST.because("With rename=" + Problem.quote(renames)
-                    + ", a column would have two names, or two columns one. Rename each once, to a name of its own.");
+            throw ErrorCode.INVALID_REQUEST
+                    .because(
+                            "With rename=" + Problem.quote(renames)
+                                    + ", a column would have two names, or two columns one. Rename each once, to a name of its own.")
+                    .with(RENAME, renames);
         }
         return found;
     }
@@ -59,9 +66,11 @@ public record RuleOptions(
             }
         }
         if (readings.size() != 1) {
-            throw ErrorCode.UNKNOWN_COLUMN.because("rename=" + Problem.quote(given)
-                    + " must be old:new, where old is exactly one of the table's columns, "
-                    + Problem.quote(schema.columns()) + ".");
+            throw ErrorCode.UNKNOWN_COLUMN
+                    .because("rename=" + Problem.quote(given)
+                            + " must be old:new, where old is exactly one of the table's columns, "
+                            + Problem.quote(schema.columns()) + ".")
+                    .with(RENAME, List.of(given));
         }
         return readings.getFirst();
     }

@@ -118,7 +118,7 @@ public record Upload(
                             INVALID_BASE,
                             VERSION_EXPIRED,
                             VERSION_NOT_FOUND -> true;
-                    default -> false;
+                    default -> problem.details().containsKey(RuleOptions.RENAME);
                 };
     }
 

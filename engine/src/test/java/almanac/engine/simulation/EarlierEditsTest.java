@@ -40,14 +40,16 @@ class EarlierEditsTest {
 
     @Test
     void oneOddFileCostsNoEditHoweverOftenItIsSent() {
-        assertAll(IntStream.range(0, Integer.getInteger("simulation.histories", 20)).mapToObj(seed -> () -> {
-            Consumer<Scene> story = scene -> sendOddFile(new ScriptedTable(scene), new Random(seed), "history " + seed);
-            if (seed % 2 == 0) {
-                Scene.small(story);
-            } else {
-                Scene.largeForADay(story);
-            }
-        }));
+        assertAll(IntStream.range(0, Integer.getInteger("simulation.histories", 20))
+                .mapToObj(seed -> () -> {
+                    Consumer<Scene> story =
+                            scene -> sendOddFile(new ScriptedTable(scene), new Random(seed), "history " + seed);
+                    if (seed % 2 == 0) {
+                        Scene.small(story);
+                    } else {
+                        Scene.largeForADay(story);
+                    }
+                }));
     }
 
     @Test
@@ -77,13 +79,14 @@ class EarlierEditsTest {
 
     @Test
     void undoTakesARenameBackWhateverTheFileMadeOfBothNames() {
-        Map.of("id,c", "x,2", "id,a,c", "x,2,2", "id,a,b,c", "x,2,2,2").forEach((header, row) -> Scene.small(scene -> {
-            scene.replace("", "id,a,c", "x,1,1");
-            UploadResult renaming = scene.replace("rename=a:b&allow_schema_change=true", header, row);
-            scene.patch("x", "c=after");
-            scene.undo(renaming);
-            assertThat(scene.rows()).containsExactly("x,1,after");
-        }));
+        Map.of("id,c", "x,2", "id,a,c", "x,2,2", "id,a,b,c", "x,2,2,2")
+                .forEach((header, row) -> Scene.small(scene -> {
+                    scene.replace("", "id,a,c", "x,1,1");
+                    UploadResult renaming = scene.replace("rename=a:b&allow_schema_change=true", header, row);
+                    scene.patch("x", "c=after");
+                    scene.undo(renaming);
+                    assertThat(scene.rows()).containsExactly("x,1,after");
+                }));
     }
 
     @Test
@@ -136,7 +139,10 @@ class EarlierEditsTest {
         for (Reads.HeldEdit edit : held) {
             List<String> row = rows.get(edit.key());
             assertThat(row == null).as("%s: whether %s has no row", name, edit).isEqualTo(edit.row() == null);
-            edit.columns().forEach(column -> assertThat(row.get(column.equals("a") ? 1 : 2)).as("%s: %s of %s", name, column, edit).isEqualTo(edit.row().get(column)));
+            edit.columns()
+                    .forEach(column -> assertThat(row.get(column.equals("a") ? 1 : 2))
+                            .as("%s: %s of %s", name, column, edit)
+                            .isEqualTo(edit.row().get(column)));
         }
     }
 
@@ -144,7 +150,9 @@ class EarlierEditsTest {
     private static void makePast(ScriptedTable table, Random random) {
         for (int step = random.nextInt(8); step > 0; step--) {
             edit(table, random);
-            Map<String, String> options = random.nextInt(4) > 0 ? Map.of() : random.nextBoolean() ? Map.of("on_clash", "file") : Map.of("base", "" + table.version());
+            Map<String, String> options = random.nextInt(4) > 0
+                    ? Map.of()
+                    : random.nextBoolean() ? Map.of("on_clash", "file") : Map.of("base", "" + table.version());
             table.upload(random.nextBoolean() ? anyFile(random) : table.lines(), options, List.of());
             table.waitHours(random.nextInt(3));
         }
@@ -164,14 +172,17 @@ class EarlierEditsTest {
                     case 0 -> new RuleCase.Edit("clear", key, null);
                     case 1, 2 -> new RuleCase.Edit("delete", key, null);
                     case 3, 4 -> new RuleCase.Edit("put", key, Map.of("a", anyValue(random), "b", anyValue(random)));
-                    default -> new RuleCase.Edit("patch", key, Map.of(random.nextBoolean() ? "a" : "b", anyValue(random)));
+                    default ->
+                        new RuleCase.Edit("patch", key, Map.of(random.nextBoolean() ? "a" : "b", anyValue(random)));
                 })
                 .toList();
     }
 
     /** Each has a row that is never edited, so that no file or export is empty. */
     private static List<String> anyFile(Random random) {
-        Stream<String> rows = KEYS.stream().filter(_ -> random.nextInt(3) > 0).map(key -> key + "," + anyValue(random) + "," + anyValue(random));
+        Stream<String> rows = KEYS.stream()
+                .filter(_ -> random.nextInt(3) > 0)
+                .map(key -> key + "," + anyValue(random) + "," + anyValue(random));
         return Stream.concat(Stream.of("id,a,b", "always,1,1"), rows).toList();
     }
 
@@ -180,6 +191,9 @@ class EarlierEditsTest {
     }
 
     private static Map<String, List<String>> rows(ScriptedTable table) {
-        return table.lines().stream().skip(1).map(line -> List.of(line.split(",", -1))).collect(Collectors.toMap(List::getFirst, row -> row));
+        return table.lines().stream()
+                .skip(1)
+                .map(line -> List.of(line.split(",", -1)))
+                .collect(Collectors.toMap(List::getFirst, row -> row));
     }
 }

@@ -194,7 +194,8 @@ final class Ledger {
             back.putIfAbsent(old, "new " + old);
             back.put(given, old);
         });
-        back.keySet().removeIf(name -> !name.equals(table.key()) && !table.columns().contains(name));
+        back.keySet()
+                .removeIf(name -> !name.equals(table.key()) && !table.columns().contains(name));
         return back;
     }
 

@@ -43,7 +43,10 @@ final class ScriptedTable implements RuleCase.Table {
     @Override
     public void edit(List<RuleCase.Edit> edits) {
         List<Batch.Step> steps = edits.stream()
-                .map(edit -> Edit.of(Edit.Op.valueOf(edit.op().toUpperCase(Locale.ROOT)), edit.key(), Objects.requireNonNullElse(edit.row(), Map.of())))
+                .map(edit -> Edit.of(
+                        Edit.Op.valueOf(edit.op().toUpperCase(Locale.ROOT)),
+                        edit.key(),
+                        Objects.requireNonNullElse(edit.row(), Map.of())))
                 .map(edit -> new Batch.Step(edit, null))
                 .toList();
         scene.send(scene.auditor.ask(scene.ledger, new Batch(steps)));
@@ -84,7 +87,8 @@ final class ScriptedTable implements RuleCase.Table {
     @Override
     public List<String> lines() {
         Export export = scene.outside.await(scene.export(null, 0));
-        return Stream.concat(Stream.of(String.join(",", export.schema.columns())), Scene.lines(export).stream()).toList();
+        return Stream.concat(Stream.of(String.join(",", export.schema.columns())), Scene.lines(export).stream())
+                .toList();
     }
 
     @Override
@@ -116,7 +120,9 @@ final class ScriptedTable implements RuleCase.Table {
             return new RuleCase.Reply(null, request.get());
         } catch (AlmanacException e) {
             Object clashes = e.problem().details().get(Count.CLASHED.field);
-            return new RuleCase.Reply(e.code().code(), clashes instanceof Number rows ? Map.of(Count.CLASHED, rows.longValue()) : Map.of());
+            return new RuleCase.Reply(
+                    e.code().code(),
+                    clashes instanceof Number rows ? Map.of(Count.CLASHED, rows.longValue()) : Map.of());
         }
     }
 }
