@@ -53,5 +53,5 @@ Nine processes, one role each, against a build of fdb2d03:
 | The five mistakes, and a witness that comes late | Each refused, and nothing was lost but by `force` |
 
 Two faults came out of these. With two groups, the winner's member could be restarted with the full cluster.json, join the loser's leader, and so overwrite
-the only log with acknowledged writes; this was seen by reading the run's logs, and a join now checks the node's own point. And commands waited a minute before saying only
+the only log with acknowledged writes; this was reasoned from the run, not seen, and a join now checks the node's own point. And commands waited a minute before saying only
 "unavailable": the first fix asked whether *all* pointer nodes object, but only the would-be founder does.

@@ -15,13 +15,14 @@ import almanac.format.Commit;
 import almanac.format.FileRef;
 import almanac.format.Snapshot;
 import almanac.format.Table;
+import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.Patiently;
+import almanac.server.node.Preflight;
 import almanac.server.pointer.PointerService;
 import almanac.server.s3.ObjectStores;
-import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -144,9 +145,10 @@ public final class Recovery {
     /** The cluster's store must be running and empty, and no other node of it running. */
     public Result into(ClusterConfig cluster, long version, Tally tally) throws IOException {
         requireNew(cluster);
-        try (ClosableObjectStore store = ObjectStores.open(cluster, PeerNetwork.forOperator(cluster))) {
+        PeerNetwork network = PeerNetwork.forOperator(cluster);
+        try (CompressingStore store = ObjectStores.open(cluster, network)) {
             if (!isUnfinished(cluster)) {
-                if (!Patiently.await(() -> store.list("", "", 1)).isEmpty()) {
+                if (!Preflight.isUnused(store, cluster, network)) {
                     throw inUse(cluster);
                 }
                 Disk.replace(cluster.folder().resolve(UNFINISHED), "", "rw-r--r--");
