@@ -266,6 +266,7 @@ describe("the web page", { timeout: 600_000 }, () => {
     assert.match((await download()).text, /,'=1\+1\n$/);
 
     await dropFile("markup.csv", csv.replace("bold", "new"));
+    await button("Take the file's values instead").click();
     await see("<b>new</b>");
     assert.equal(await elements.count(), 0);
   });
