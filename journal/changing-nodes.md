@@ -12,6 +12,8 @@ alternatives were reasoned about; the mixed one was built. Pointer nodes have si
 
 ## The order of a restart matters
 
+This was not enough, and [another design](store-lists.md) has replaced it.
+
 With stores A, B, C and a new N, a writer on the new list may save a pack on A and N. A cleaner on the old list takes B and C as
 a whole listing, folds the claim without that pack, and deletes the pack in the next round. A listing over the longer list meets
 the majorities of both. So builders restart first when stores are added, and last when one is removed. This was found by reading,

@@ -27,6 +27,7 @@ public final class Troubles {
     private static final long LAPSE_MILLIS = 120_000;
     private static final long LOG_PAUSE_MILLIS = 300_000;
     private static final int MAX_SUBJECTS = 1000;
+    private static final int MAX_KINDS = 50;
     private static final int MAX_ERROR_CHARS = 300;
     private static final Logger LOG = LoggerFactory.getLogger(Troubles.class);
 
@@ -51,8 +52,8 @@ public final class Troubles {
     private final LongSupplier clockMillis;
     private final Map<String, Map<String, Streak>> streaks = new LinkedHashMap<>();
 
-    /** By the work, and not the subject: one cause may fail ten thousand tables. */
-    private final Map<String, Long> warnedAtMillis = new HashMap<>();
+    /** By the work and the kind of error, and not the subject: one cause may fail ten thousand tables. */
+    private final Map<String, Map<String, Long>> warnedAtMillis = new HashMap<>();
 
     private final Map<String, Long> bugLoggedAtMillis = new HashMap<>();
     private long failures;
@@ -88,7 +89,8 @@ public final class Troubles {
         String what = subject.toString().isEmpty() ? "'" + work + "'" : "'" + work + "' for " + subject;
         if (!isExpected(cause) && isDue(bugLoggedAtMillis, work + " " + cause.getClass(), now)) {
             LOG.error(cause instanceof CorruptFileException ? "{} met a damaged file" : "{} failed", what, cause);
-        } else if (streak.lasts() && isDue(warnedAtMillis, work, now)) {
+        } else if (streak.lasts()
+                && isDue(warnedAtMillis.computeIfAbsent(work, _ -> new HashMap<>()), kindOf(streak.error), now)) {
             LOG.warn("{} keeps failing: {}", what, streak.error);
         } else {
             LOG.debug("{} was put off: {}", what, streak.error);
@@ -141,12 +143,13 @@ public final class Troubles {
     }
 
     private static boolean isDue(Map<String, Long> loggedAtMillis, String key, long now) {
-        Long last = loggedAtMillis.get(key);
-        boolean due = last == null || now - last >= LOG_PAUSE_MILLIS;
-        if (due) {
-            loggedAtMillis.put(key, now);
-        }
-        return due;
+        loggedAtMillis.values().removeIf(last -> now - last >= LOG_PAUSE_MILLIS);
+        return loggedAtMillis.size() < MAX_KINDS && loggedAtMillis.putIfAbsent(key, now) == null;
+    }
+
+    /** Its first words, up to any name or number. */
+    private static String kindOf(String error) {
+        return error.split("[0-9/]", 2)[0];
     }
 
     private static boolean isExpected(Throwable cause) {

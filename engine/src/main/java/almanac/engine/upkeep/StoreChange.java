@@ -110,8 +110,9 @@ public final class StoreChange implements StoreNodes.OtherLists {
     private void requireUnused(StoreLists.Use old) {
         List<String> writers = old.writers().stream().filter(this::isWriter).toList();
         if (!writers.isEmpty()) {
-            throw ErrorCode.UNAVAILABLE.because("The nodes " + writers + " write to the stores " + old.nodes()
-                    + ", and this one to " + nodes.ids() + ". Run `almanac cluster restart --changed`.");
+            throw ErrorCode.UNAVAILABLE.because(
+                    "The nodes " + writers + " write to the stores " + old.nodes() + ", and this one to " + nodes.ids()
+                            + ". Unless a command is restarting them, run `almanac cluster restart --changed`.");
         }
         if (!StoreNodes.covers(Set.copyOf(nodes.ids()), old.nodes())) {
             throw ErrorCode.UNAVAILABLE.because("Objects may lie only on those of the stores " + old.nodes()

@@ -85,7 +85,7 @@ class ChangingStoresTest {
             int skipped = order;
             Scene.large(scene -> {
                 IntStream.range(0, skipped).forEach(_ -> scene.cluster.world.dice.any());
-                Story story = new Story(scene, stores(1, count));
+                Story story = new Story(scene, stores(1, count), skipped);
                 script.accept(story);
                 story.checkRows();
             });
@@ -95,9 +95,11 @@ class ChangingStoresTest {
     private static final class Story {
         final Scene scene;
         final FakeStoreNodes nodes;
+        private final int order;
         private int edits;
 
-        Story(Scene scene, List<String> first) {
+        Story(Scene scene, List<String> first, int order) {
+            this.order = order;
             this.scene = scene;
             nodes = new FakeStoreNodes(scene.cluster.world, first);
             scene.cluster.storeNodes = nodes;
@@ -111,9 +113,14 @@ class ChangingStoresTest {
             next.stream().filter(id -> !before.contains(id)).forEach(nodes::restart);
             List<Runnable> steps = new ArrayList<>();
             before.stream().filter(next::contains).forEach(id -> steps.add(() -> nodes.restart(id)));
-            Stream.of(Role.values())
-                    .filter(role -> !scene.cluster.with(role).isEmpty())
+            // The worst start has the cleaner on the longer list, and the edits on the shorter.
+            Role first = next.size() > before.size() ? Role.BUILD : Role.COMMIT;
+            Stream.of(Role.BUILD, Role.COMMIT, Role.SERVE)
+                    .filter(role -> role != first || order > 0)
                     .forEach(role -> steps.add(() -> restart(scene.cluster.with(role))));
+            if (order == 0) {
+                restart(scene.cluster.with(first));
+            }
             stopEachStore();
             for (Runnable step : scene.cluster.world.dice.shuffled(steps)) {
                 step.run();
@@ -127,8 +134,11 @@ class ChangingStoresTest {
 
         void stopEachStore() {
             for (String id : nodes.running()) {
-                // Two packs of one claim, which need not share a node.
+                // Two packs of one claim that share no node, or with two nodes, of which only the first is on both.
                 edit();
+                if (nodes.running().size() <= 2) {
+                    nodes.repair();
+                }
                 edit();
                 nodes.stop(id);
                 work();

@@ -101,7 +101,8 @@ public final class Backup {
             return result;
         } catch (MissingObjectException e) {
             throw new BackupException("the store no longer has a file of this backup (" + e.getMessage()
-                    + "). That happens if the backup was paused or cut off for long. Run it again");
+                    + "). If the backup was paused or cut off for long, run it again. If a table is damaged, `almanac"
+                    + " status` names it among the troubles: replace or drop it first");
         }
     }
 
