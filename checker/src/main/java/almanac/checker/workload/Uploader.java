@@ -100,9 +100,11 @@ final class Uploader {
                 "/replace" + Writes.query(upload),
                 upload.file().csv(1, 1));
         if (upload.intent() == Intent.COMMIT) {
-            JsonNode result = writes.write(random, key, upload).reply();
-            writes.repeat(random, key, upload, true);
-            followUp(random, result);
+            Call call = writes.write(random, key, upload);
+    if (!Writes.leavesKeyFree(call)) {
+    writes.repeat(random, key, upload, true);
+    }
+    followUp(random, call.reply());
         }
     }
 

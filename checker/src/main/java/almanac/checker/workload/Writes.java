@@ -62,10 +62,15 @@ final class Writes {
         return !(request instanceof Upload upload) || upload.intent() == Intent.COMMIT;
     }
 
+    /** A refusal that is the file's own fault is no outcome of its key. */
+    static boolean leavesKeyFree(Call call) {
+        return call.code().equals("row_count_mismatch");
+    }
+
     Call write(RandomGenerator random, String key, Request request) {
         long start = session.recorder.nowMicros();
         Call call = settle(random, key, Step.WRITE, request, message(request).with("Idempotency-Key", key));
-        if (call.settled() && binds(request)) {
+        if (call.settled() && binds(request) && !leavesKeyFree(call)) {
             AtomicReferenceArray<Sent> remembered = request instanceof Edits ? edits : others;
             remembered.set(random.nextInt(remembered.length()), new Sent(key, request, start));
         }
