@@ -126,7 +126,8 @@ final class KeyMeeting {
             held.clear();
         }
         later.forEach((name, place) -> held.put(name, Place.written(place.value(), place.version(), inFile(name))));
-        boolean isLater = !later.isEmpty() || replaced;
+        // A patch of no cells is an edit too, but takes nothing from a deletion.
+        boolean isLater = source.isDeletion() ? !later.isEmpty() || replaced : before.editedAt() > incoming.base();
         // Only a patch leaves in force a deletion that comes back, and so stays whole.
         boolean overFile = emptied || replaced && source.row() == null;
         Edited after = (isLater ? before : source)

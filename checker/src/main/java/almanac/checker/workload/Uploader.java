@@ -101,10 +101,10 @@ final class Uploader {
                 upload.file().csv(1, 1));
         if (upload.intent() == Intent.COMMIT) {
             Call call = writes.write(random, key, upload);
-    if (!Writes.leavesKeyFree(call)) {
-    writes.repeat(random, key, upload, true);
-    }
-    followUp(random, call.reply());
+            if (!Writes.leavesKeyFree(call)) {
+                writes.repeat(random, key, upload, true);
+            }
+            followUp(random, call.reply());
         }
     }
 

@@ -42,6 +42,9 @@ final class Ask {
     /** More than one only if it was sent again after its key had expired. */
     final List<Long> commits = new ArrayList<>();
 
+    /** How many builders' processes have taken its upload on. */
+    int attempts;
+
     Ask(Ledger ledger, Binding binding, Intent intent, String token) {
         this.ledger = ledger;
         this.binding = binding;

@@ -135,7 +135,10 @@ final class Auditor {
         } else if (change.key().startsWith(Pointer.FAMILY.prefix())) {
             moved(ledger(TableName.parse(name)), cluster.pointers.get(Pointer.FAMILY, name));
         } else if (change.key().startsWith(Upload.FAMILY.prefix()) && change.value() != null) {
-            open(cluster.pointers.get(Upload.FAMILY, name));
+            Upload upload = cluster.pointers.get(Upload.FAMILY, name);
+            open(upload);
+            asks.get(upload.request().token()).attempts =
+                    upload.progress().attempts().size();
         } else if (change.key().startsWith(Placement.FAMILY.prefix())) {
             ledger(TableName.parse(name)).settings =
                     Objects.requireNonNullElse(cluster.pointers.get(Placement.FAMILY, name), Placement.DEFAULT);

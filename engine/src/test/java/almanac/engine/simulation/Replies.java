@@ -18,6 +18,9 @@ final class Replies {
     private static final Set<ErrorCode> FAULTS_OF_THE_FILE = EnumSet.of(
             ErrorCode.INVALID_CSV, ErrorCode.DUPLICATE_KEY, ErrorCode.EMPTY_UPLOAD, ErrorCode.ROW_COUNT_MISMATCH);
 
+    /** An upload that so many builders have failed to finish is given up. */
+    private static final int MAX_ATTEMPTS = 4;
+
     private final Auditor auditor;
 
     Replies(Auditor auditor) {
@@ -94,6 +97,9 @@ final class Replies {
 
     private boolean isJustifiedForUpload(Ask ask, ErrorCode code) {
         Ledger ledger = ask.ledger;
+        if (code == ErrorCode.TOO_LARGE) {
+            return ask.attempts > MAX_ATTEMPTS;
+        }
         if (code == ErrorCode.VERSION_EXPIRED && ledger.isOlderThanHistory(ask.binding.sinceMillis)) {
             return true;
         }
