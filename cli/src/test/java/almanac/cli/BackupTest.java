@@ -108,6 +108,7 @@ class BackupTest {
         lost.killAll();
 
         LocalCluster recovered = init("recovered", "");
+        Files.writeString(recovered.config().folder().resolve("admin.token"), adminToken);
         JsonNode recovery = almanac.ok("recover saved --dir recovered --json").json();
         long jump = recovery.required("version").asLong();
         assertThat(fileOf(recovery)).isEqualTo(fileOf(third));

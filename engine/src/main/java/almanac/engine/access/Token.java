@@ -1,6 +1,10 @@
 package almanac.engine.access;
 
+import almanac.engine.ErrorCode;
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.port.PointerStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,16 @@ public record Token(
     /** False for the admin token, which can't be revoked. */
     public static boolean isIssued(String id) {
         return !id.equals(Grant.ADMIN.token());
+    }
+
+    /** Throws if the mirror shows a writer's token revoked. Otherwise returns the condition that it is unchanged. */
+    public static PointerStore.Condition unrevoked(Catalog catalog, String id) {
+        Versioned<Token> token = catalog.read(FAMILY, id);
+        if (token.value() != null && token.get().revoked()) {
+            throw ErrorCode.UNAUTHORIZED.because(
+                    "The token " + id + ", which began this write, has been revoked. Send it again with a valid one.");
+        }
+        return token.unchanged();
     }
 
     public boolean isSuspended() {

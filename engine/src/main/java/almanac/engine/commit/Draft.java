@@ -143,16 +143,10 @@ final class Draft {
 
     /** Throws if the writer's token is revoked. Otherwise the swap fails if it is by then, whatever the mirror says. */
     void authorize(Request request) {
-        if (!Token.isIssued(request.token()) || authorized.contains(request.token())) {
-            return;
+        if (Token.isIssued(request.token()) && !authorized.contains(request.token())) {
+            transaction.require(Token.unrevoked(node.catalog(), request.token()));
+            authorized.add(request.token());
         }
-        Versioned<Token> token = node.catalog().read(Token.FAMILY, request.token());
-        if (token.value() != null && token.get().revoked()) {
-            throw ErrorCode.UNAUTHORIZED.because("The token " + request.token()
-                    + ", which began this write, has been revoked. Send it again with a valid one.");
-        }
-        transaction.require(token.unchanged());
-        authorized.add(request.token());
     }
 
     /** Makes the swap depend on records. False if one has changed already. */

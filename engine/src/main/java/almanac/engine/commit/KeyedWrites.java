@@ -5,6 +5,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.access.Token;
 import almanac.engine.catalog.Transaction;
 import almanac.format.Key;
 import almanac.format.Table;
@@ -28,12 +29,16 @@ public final class KeyedWrites {
         this.committer = committer;
     }
 
-    /** The outcome that the request has had, or null. A refusal is thrown, as is the reuse of its key. */
+    /** The outcome that the request has had, or null. A refusal is thrown, as are a reused key and a revoked token. */
     public @Nullable Outcome earlier(TableName name, Request request) {
         node.catalog().sync();
         Table table = node.table(name);
         Remembered earlier = Remembered.find(node.layers(), table, Key.of(table.hash(), request.key()));
-        return earlier != null && earlier.isFinal() ? unlessRefused(earlier.replayFor(request)) : null;
+        if (earlier != null && earlier.isFinal()) {
+            return unlessRefused(earlier.replayFor(request));
+        }
+        Token.unrevoked(node.catalog(), request.token());
+        return null;
     }
 
     /** Runs a check that comes before the committer's. A retry passes it, since the committer only repeats its outcome. */

@@ -157,6 +157,10 @@ public final class Recovery {
             RecoveredRecords records = new RecoveredRecords(header, version);
             placeAnew(records, cluster);
             PointerStore.Changes map = records.at(load(store, records, version, tally));
+            // The folder may be the lost cluster's own, emptied of its nodes.
+            if (header.lineage().includes(Lineage.withoutIdentity(cluster.adminToken(), 0))) {
+                cluster.renewAdminToken();
+            }
             cluster.with(Role.POINTER).forEach(node -> PointerService.format(cluster, node, map));
             Files.delete(cluster.folder().resolve(UNFINISHED));
             // If the mark came back, a second recovery could write over the cluster.

@@ -134,6 +134,11 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
         return readSecret(ADMIN_TOKEN);
     }
 
+    /** Nodes take the new token when they next start. */
+    public void renewAdminToken() throws IOException {
+        writeSecret(folder.resolve(ADMIN_TOKEN));
+    }
+
     public String secret() {
         return readSecret(SECRET);
     }
@@ -148,9 +153,13 @@ public record ClusterConfig(Path folder, List<NodeConfig> nodes, Map<String, Str
 
     private static void createSecret(Path file) throws IOException {
         if (Files.notExists(file)) {
-            byte[] secret = new byte[24];
-            new SecureRandom().nextBytes(secret);
-            Disk.replace(file, HexFormat.of().formatHex(secret) + "\n", "rw-------");
+            writeSecret(file);
         }
+    }
+
+    private static void writeSecret(Path file) throws IOException {
+        byte[] secret = new byte[24];
+        new SecureRandom().nextBytes(secret);
+        Disk.replace(file, HexFormat.of().formatHex(secret) + "\n", "rw-------");
     }
 }
