@@ -5,6 +5,7 @@ import almanac.format.Encoder;
 import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
+import almanac.format.RowSet;
 import almanac.format.Run;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
@@ -32,6 +33,7 @@ public final class Cbor {
             .addModule(binary(FileRef.class, FileRef::encode, FileRef::decode))
             .addModule(binary(FileSet.class, FileSet::encode, FileSet::decode))
             .addModule(binary(FileLayer.class, FileLayer::encode, FileLayer::decode))
+            .addModule(binary(RowSet.class, RowSet::encode, RowSet::decode))
             .addModule(binary(Run.class, Run::encode, Run::decode))
             .build();
 

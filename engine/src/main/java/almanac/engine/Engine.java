@@ -11,12 +11,16 @@ import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.history.Reads;
 import almanac.engine.port.MappedFiles;
-import almanac.engine.port.RowSorter;
+import almanac.engine.port.RowParser;
 import almanac.engine.port.StoreNodes;
 import almanac.engine.quota.Quotas;
 import almanac.engine.quota.TenantLimits;
 import almanac.engine.serve.Copies;
 import almanac.engine.serve.Lookups;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.OpenFiles;
+import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.RowSetHost;
 import almanac.engine.upkeep.Balancer;
 import almanac.engine.upkeep.Cleaner;
 import almanac.engine.upkeep.Compactor;
@@ -54,13 +58,19 @@ public final class Engine {
     private final @Nullable Builder builder;
     private final @Nullable Copies copies;
     private final Fitness fitness;
+    private final MappedFiles disk;
+    private final OpenRowSets rowSets;
     private final AtomicInteger callsInHand = new AtomicInteger();
     private volatile boolean leaving;
 
-    /** {@code sorter} is there if the node builds, and {@code disk} if it serves. */
-    public Engine(
-            Node node, String adminToken, long budgetBytes, @Nullable RowSorter sorter, @Nullable MappedFiles disk) {
+    /** {@code parser} is there if the node builds. */
+    public Engine(Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk) {
         this.node = node;
+        this.disk = disk;
+        OpenFiles openFiles =
+                new OpenFiles(node.scheduler(), node.files(), disk, node.sizes().inlineBytes());
+        rowSets = new OpenRowSets(node.scheduler(), disk);
+        LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);
         History history = new History(node);
@@ -70,18 +80,22 @@ public final class Engine {
         limits = new TenantLimits(node);
         quotas = new Quotas(node, limits);
         Rates rates = new Rates(node, tenants, limits);
-        tables = new Tables(node, writes, history, rates, quotas);
-        reads = new Reads(node, history);
+        tables = new Tables(node, writes, history, rates, quotas, local);
+        reads = new Reads(node, history, local);
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
         committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history, budget) : null;
-        copies = disk == null ? null : new Copies(node, disk);
+        copies =
+                node.members().with(Role.SERVE).contains(node.id()) ? new Copies(node, disk, openFiles, rowSets) : null;
         lookups = new Lookups(node, copies, rates, budget);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
-        UploadLog log = new UploadLog(node, writes, quotas);
-        builder = sorter == null
+        UploadLog log = new UploadLog(node, writes, quotas, local);
+        builder = parser == null
                 ? null
-                : new Builder(log, new Uploads(node, log, history, sorter), new PartUploads(node, writes, log, sorter));
+                : new Builder(
+                        log,
+                        new Uploads(node, log, history, parser),
+                        new PartUploads(node, writes, log, parser, disk::isSound));
     }
 
     /** Any thread. */
@@ -106,6 +120,17 @@ public final class Engine {
             }
             if (copies != null) {
                 copies.start();
+            } else {
+                disk.deleteLeftovers();
+            }
+            if (copies != null || builder != null) {
+                rowSets.start();
+                new RowSetHost(
+                                node.scheduler(),
+                                rowSets,
+                                2 * node.settings().cleaningMillis(),
+                                copies == null ? _ -> {} : copies::reportDamage)
+                        .start(node.calls());
             }
         });
     }

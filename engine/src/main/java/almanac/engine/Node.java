@@ -14,6 +14,7 @@ import almanac.engine.port.Peers;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.Scheduler;
 import almanac.engine.storage.Damage;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.engine.storage.Snapshots;
 import almanac.engine.storage.StoredFiles;
@@ -37,6 +38,7 @@ public record Node(
         Claims claims,
         StoredFiles files,
         LayerReader layers,
+        FileRows fileRows,
         Snapshots snapshots) {
 
     public static Node of(
@@ -50,6 +52,8 @@ public record Node(
         Calls calls = new Calls(id, scheduler, peers);
         Catalog catalog = new Catalog(scheduler, pointers);
         StoredFiles files = new StoredFiles(store, settings, scheduler::monotonicMillis);
+        Members members = new Members(cluster, scheduler, calls);
+        LayerReader layers = new LayerReader(scheduler, files, settings.sizes().sliceBytes());
         return new Node(
                 id,
                 settings,
@@ -57,12 +61,13 @@ public record Node(
                 store,
                 pointers,
                 calls,
-                new Members(cluster, scheduler, calls),
+                members,
                 catalog,
                 new SteadyClock(scheduler, catalog),
                 new Claims(id, scheduler, catalog, calls),
                 files,
-                new LayerReader(scheduler, files, settings.sizes().sliceBytes()),
+                layers,
+                new FileRows(id, scheduler, calls, members, catalog, layers),
                 new Snapshots(scheduler, files, settings));
     }
 

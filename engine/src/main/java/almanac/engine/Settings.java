@@ -34,10 +34,20 @@ public record Settings(
      * @param inlineMergeBytes the committer merges this much itself, as part of a commit
      * @param sliceBytes how much of a table is read at a time
      * @param runFileBytes the size of the files of a large run
+     * @param keyedBytes an upload with up to this much of records becomes one keyed file
+     * @param rowFileBytes the records in each row file of a larger one
      * @param segmentBytes a committer moves to a new claim after writing this much
      */
-    public record Sizes(int inlineBytes, int inlineMergeBytes, int sliceBytes, int runFileBytes, int segmentBytes) {
-        public static final Sizes DEFAULT = new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20);
+    public record Sizes(
+            int inlineBytes,
+            int inlineMergeBytes,
+            int sliceBytes,
+            int runFileBytes,
+            int keyedBytes,
+            int rowFileBytes,
+            int segmentBytes) {
+        public static final Sizes DEFAULT =
+                new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20, 16 << 20, 32 << 20);
     }
 
     /** What holds where neither an upload nor its table says otherwise. */

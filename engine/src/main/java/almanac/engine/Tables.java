@@ -13,14 +13,12 @@ import almanac.engine.commit.Request;
 import almanac.engine.commit.Write;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
-import almanac.engine.port.ObjectStore;
 import almanac.engine.quota.Quotas;
 import almanac.engine.serve.Census;
 import almanac.engine.serve.Lookups;
-import almanac.format.Layer;
-import almanac.format.MergeCursor;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.TableScan;
 import almanac.format.Schema;
-import almanac.format.Slice;
 import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,8 +65,10 @@ public final class Tables {
     private final History history;
     private final Rates rates;
     private final Quotas quotas;
+    private final LocalTables local;
 
-    Tables(Node node, Writes writes, History history, Rates rates, Quotas quotas) {
+    Tables(Node node, Writes writes, History history, Rates rates, Quotas quotas, LocalTables local) {
+        this.local = local;
         this.node = node;
         this.writes = writes;
         this.history = history;
@@ -173,13 +173,11 @@ public final class Tables {
 
     private Census.Report digestInStore(TableName name, long version) {
         try (History.Pinned pinned = history.pin(name, version)) {
-            List<Layer> layers = pinned.table().layers();
-            return Census.digest(
-                    node, version, Slice.bitsFor(layers, node.sizes().sliceBytes()), slice -> {
-                        MergeCursor cursor =
-                                node.layers().open(layers, pinned.table().hash(), slice, ObjectStore.Lane.BULK);
-                        return () -> cursor;
-                    });
+            Census.Digest digest = new Census.Digest();
+            try (TableScan scan = TableScan.of(node, local, pinned.table())) {
+                scan.forEach(2, digest::add, _ -> {});
+            }
+            return digest.of(version);
         }
     }
 

@@ -56,10 +56,12 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         return files;
     }
 
-    /** The uploads that wrote the objects of its file. */
+    /** The uploads that wrote its data files. */
     public List<Long> owners() {
         return file().files().stream()
-                .map(file -> file.address() instanceof Address.Stored stored ? stored.owner() : 0L)
+                .map(file -> file.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.BASE
+                        ? stored.owner()
+                        : 0L)
                 .filter(owner -> owner != 0)
                 .distinct()
                 .toList();
@@ -144,7 +146,7 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         long version = in.number();
         long replacedAt = in.number();
         Schema schema = in.flag() ? Schema.decode(in) : null;
-        FileLayer file = new FileLayer(FileSet.decode(in), false);
+        FileLayer file = FileLayer.keyed(FileSet.decode(in), false);
         return new Base(
                 version,
                 replacedAt,

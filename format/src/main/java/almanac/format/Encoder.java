@@ -84,9 +84,17 @@ public final class Encoder {
         return Arrays.copyOf(buffer, size);
     }
 
-    private void reserve(int more) {
+    /** Makes room in {@link #array} for so many more bytes. */
+    Encoder reserve(int more) {
         if (more > buffer.length - size) {
             buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, more), size + (size >> 1)));
         }
+        return this;
+    }
+
+    /** Counts so many bytes of {@link #array} as written. */
+    Encoder skip(int bytes) {
+        reserve(bytes).size += bytes;
+        return this;
     }
 }

@@ -1,44 +1,67 @@
 package almanac.format;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * The table's last file, which lies beneath all edits.
+ * The table's last file, which lies beneath all edits. Its rows are in keyed files if it is small, and otherwise in row
+ * files. Differences lie on top of either.
  *
+ * @param differences runs of changed and removed rows, oldest first. They also hide the rows of a key that has several
+ * @param rows its distinct keys
  * @param endsWithLineBreak whether the file, or each of its parts, is known to have ended with one
  */
-public record FileLayer(FileSet data, boolean endsWithLineBreak) {
-    public static final FileLayer EMPTY = new FileLayer(FileSet.EMPTY, false);
+public record FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak) {
+    public static final FileLayer EMPTY = keyed(FileSet.EMPTY, false);
 
-    /** Its distinct keys. */
-    public long rows() {
-        return data.rows();
+    public static FileLayer keyed(FileSet files, boolean endsWithLineBreak) {
+        return new FileLayer(files, RowSet.EMPTY, List.of(), files.rows(), endsWithLineBreak);
     }
 
     /** What a copy holds of it. */
     public long bytes() {
-        return data.bytes();
+        return keyed.bytes() + rowSet.bytes() + Run.bytes(differences);
     }
 
     public List<FileRef> files() {
-        return data.files();
+        List<FileRef> files = new ArrayList<>(keyed.files());
+        files.addAll(rowSet.files());
+        differences.forEach(run -> files.addAll(run.files()));
+        return files;
     }
 
+    /** Its keyed files, newest first. The row files lie beneath them. */
     public List<Layer> layers() {
-        return data.isEmpty() ? List.of() : List.of(new Layer(Layer.Kind.BASE, data));
+        List<Layer> layers = layersOf(differences);
+        if (!keyed.isEmpty()) {
+            layers.add(new Layer(Layer.Kind.BASE, keyed));
+        }
+        return layers;
     }
 
+    /** Of runs of differences that are listed oldest first. */
+    public static List<Layer> layersOf(List<Run> differences) {
+        return Run.layers(differences, Layer.Kind.CHANGED, Layer.Kind.REMOVED);
+    }
+
+    public FileLayer withDifferences(List<Run> runs) {
+        return new FileLayer(keyed, rowSet, runs, rows, endsWithLineBreak);
+    }
+
+    /** Row files are always objects of their own, and never move. */
     public FileLayer map(UnaryOperator<FileRef> move) {
-        return new FileLayer(data.map(move), endsWithLineBreak);
+        List<Run> moved = differences.stream().map(run -> run.map(move)).toList();
+        return new FileLayer(keyed.map(move), rowSet, moved, rows, endsWithLineBreak);
     }
 
     public void encode(Encoder out) {
-        data.encode(out);
-        out.flag(endsWithLineBreak);
+        keyed.encode(out);
+        rowSet.encode(out);
+        out.list(differences, Run::encode).number(rows).flag(endsWithLineBreak);
     }
 
     public static FileLayer decode(Decoder in) {
-        return new FileLayer(FileSet.decode(in), in.flag());
+        return new FileLayer(FileSet.decode(in), RowSet.decode(in), in.list(Run::decode), in.number(), in.flag());
     }
 }

@@ -82,6 +82,14 @@ public final class FileLayout {
         return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18) | 1L << (hash >>> 24);
     }
 
+    static long[] filterMasks(long[] hashes) {
+        long[] masks = new long[hashes.length];
+        for (int index = 0; index < hashes.length; index++) {
+            masks[index] = filterMask(hashes[index]);
+        }
+        return masks;
+    }
+
     public int rows() {
         return rows;
     }
@@ -184,7 +192,7 @@ public final class FileLayout {
         return identity ^ mix(word, offset);
     }
 
-    private static int mix(long content, int offset) {
+    static int mix(long content, int offset) {
         return (int) ((content * CONTENT_FACTOR + offset * OFFSET_FACTOR) >>> 32);
     }
 

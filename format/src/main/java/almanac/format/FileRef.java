@@ -8,11 +8,21 @@ import java.util.zip.CRC32C;
 
 /**
  * Names one immutable file. Every file ends in the CRC-32C of the bytes before it, which is repeated here. So are a keyed
- * file's rows and salt, which are 0 for any other.
+ * file's rows and salt, and a {@link RowFile}'s rows and the length of its records. They are 0 for any other.
  */
-public record FileRef(Address address, int length, int checksum, int rows, int salt) {
+public record FileRef(Address address, int length, int checksum, int rows, int salt, int recordBytes) {
+    private static final int ROW_FILE_TAG = 5;
+
     /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
     private static final int CRC_STEP_BYTES = 256 << 10;
+
+    public FileRef(Address address, int length, int checksum, int rows, int salt) {
+        this(address, length, checksum, rows, salt, 0);
+    }
+
+    public boolean isRowFile() {
+        return recordBytes > 0;
+    }
 
     /** Refers to a keyed file that is still in memory. */
     public static FileRef inlineKeyed(byte[] file) {
@@ -35,7 +45,7 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
     }
 
     public FileRef at(Address moved) {
-        return new FileRef(moved, length, checksum, rows, salt);
+        return new FileRef(moved, length, checksum, rows, salt, recordBytes);
     }
 
     /** Throws {@link CorruptFileException} unless these are the file's bytes. */
@@ -63,6 +73,9 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
     }
 
     public void encode(Encoder out) {
+        if (isRowFile()) {
+            out.number(ROW_FILE_TAG).number(recordBytes);
+        }
         switch (address) {
             case Address.Inline(byte[] bytes) -> out.number(0).bytes(bytes);
             case Address.Packed(long claim, int pack, int offset) ->
@@ -75,12 +88,17 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
 
     public static FileRef decode(Decoder in) {
         int tag = in.count();
+        int recordBytes = 0;
+        if (tag == ROW_FILE_TAG) {
+            recordBytes = in.count();
+            tag = in.count();
+        }
         Address address = switch (tag) {
             case 0 -> new Address.Inline(in.bytes());
             case 1 -> new Address.Packed(in.number(), in.count(), in.count());
             default -> new Address.Stored(Address.Kind.values()[tag - 2], in.number(), in.number());
         };
-        return new FileRef(address, in.count(), (int) in.number(), in.count(), (int) in.number());
+        return new FileRef(address, in.count(), (int) in.number(), in.count(), (int) in.number(), recordBytes);
     }
 
     private static int trailer(MemorySegment file) {

@@ -10,10 +10,12 @@ public final class KeyedFileBuffer {
     private int rows;
 
     public void add(Key key, byte[] value) {
-        byte[] bytes = key.bytes();
-        records.number(bytes.length).number(value.length);
-        records.raw(bytes, 0, bytes.length).raw(value, 0, value.length);
+        Records.write(key.bytes(), value, records);
         endRecord(key.hash());
+    }
+
+    public void add(long hash, Records at) {
+        addRecord(hash, at.array(), at.start(), at.length());
     }
 
     void addRecord(long hash, byte[] source, int offset, int length) {

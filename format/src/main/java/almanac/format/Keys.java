@@ -2,18 +2,29 @@ package almanac.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /** The keys of one lookup, end to end in one array: key {@code i} ends at {@code ends[i]}. */
 public record Keys(byte[] bytes, int[] ends) {
     public static Keys of(List<String> keys) {
-        Encoder bytes = new Encoder(16 * keys.size());
-        int[] ends = new int[keys.size()];
+        return of(keys.size(), index -> keys.get(index).getBytes(UTF_8));
+    }
+
+    public static Keys of(int count, IntFunction<byte[]> keys) {
+        Encoder bytes = new Encoder(16 * count);
+        int[] ends = new int[count];
         for (int index = 0; index < ends.length; index++) {
-            byte[] key = keys.get(index).getBytes(UTF_8);
+            byte[] key = keys.apply(index);
             ends[index] = bytes.raw(key, 0, key.length).size();
         }
         return new Keys(bytes.toBytes(), ends);
+    }
+
+    /** The first so many. */
+    public Keys first(int count) {
+        return new Keys(bytes, Arrays.copyOf(ends, count));
     }
 
     public int count() {

@@ -34,6 +34,25 @@ public final class MergeCursor {
         Arrays.sort(inputs, 0, live, MergeCursor::order);
     }
 
+    /** The layers come newest first, and the slice lies within one file of each. */
+    public static MergeCursor of(List<OpenLayer> layers, KeyHash keyHash, Slice slice) {
+        return new MergeCursor(
+                layers.stream().map(layer -> layer.fragment(slice)).toList(), keyHash, slice);
+    }
+
+    /** All the rows that are left, each as its key and its cells. */
+    public Records rows() {
+        Encoder rows = new Encoder();
+        while (nextRow()) {
+            if (kind().isOfFile()) {
+                rows.raw(bytes(), current.start, recordBytes());
+            } else {
+                Records.write(key().bytes(), cells(), rows);
+            }
+        }
+        return Records.of(rows);
+    }
+
     public boolean next() {
         if (live == 0) {
             return false;
@@ -54,7 +73,7 @@ public final class MergeCursor {
     public boolean nextRow() {
         while (next()) {
             boolean needsFile = kind() == Layer.Kind.INSERTS && !EntryBytes.isWhole(bytes(), current.valueStart);
-            if (needsFile ? isInFile : kind() != Layer.Kind.DELETES) {
+            if (needsFile ? isInFile && !inFile.fragment.kind().deletes() : !kind().deletes()) {
                 return true;
             }
         }

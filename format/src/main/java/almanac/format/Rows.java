@@ -6,6 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that a lookup found, in the order of its keys: for each, the span of its stored cells in one array. */
 public record Rows(byte[] bytes, long[] spans) {
+    public int count() {
+        return spans.length;
+    }
+
     public boolean found(int index) {
         return spans[index] != KeyedFile.ABSENT;
     }

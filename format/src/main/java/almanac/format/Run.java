@@ -11,13 +11,17 @@ import java.util.function.UnaryOperator;
 public record Run(FileSet inserts, FileSet deletes, long newest) {
     /** The layers of runs that are listed oldest first, in the order in which a reader probes them. */
     public static List<Layer> layers(List<Run> runs) {
+        return layers(runs, Layer.Kind.INSERTS, Layer.Kind.DELETES);
+    }
+
+    static List<Layer> layers(List<Run> runs, Layer.Kind inserts, Layer.Kind deletes) {
         List<Layer> layers = new ArrayList<>(runs.size() + 1);
         for (Run run : runs.reversed()) {
             if (!run.inserts.isEmpty()) {
-                layers.add(new Layer(Layer.Kind.INSERTS, run.inserts));
+                layers.add(new Layer(inserts, run.inserts));
             }
             if (!run.deletes.isEmpty()) {
-                layers.add(new Layer(Layer.Kind.DELETES, run.deletes));
+                layers.add(new Layer(deletes, run.deletes));
             }
         }
         return layers;

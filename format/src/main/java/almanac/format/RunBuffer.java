@@ -18,10 +18,10 @@ public final class RunBuffer {
         add(key, entry.encode());
     }
 
-    /** The value starts as an {@link Entry} does: a length, then a version. */
+    /** Unless it is of a file, the value starts as an {@link Entry} does: a length, then a version. */
     public void add(Key key, Value value) {
         bufferFor(value.kind()).add(key, value.bytes());
-        newest = Math.max(newest, EntryBytes.versionAt(value.bytes(), 0));
+        newest = value.kind().isOfFile() ? newest : Math.max(newest, EntryBytes.versionAt(value.bytes(), 0));
     }
 
     /** Adds the rest of a cursor's records, as far as they pass the test. */
@@ -29,7 +29,7 @@ public final class RunBuffer {
         while (cursor.next()) {
             if (keep.test(cursor)) {
                 cursor.copyTo(bufferFor(cursor.kind()));
-                newest = Math.max(newest, cursor.version());
+                newest = cursor.kind().isOfFile() ? newest : Math.max(newest, cursor.version());
             }
         }
         return this;
@@ -64,6 +64,6 @@ public final class RunBuffer {
     }
 
     private KeyedFileBuffer bufferFor(Layer.Kind kind) {
-        return kind == Layer.Kind.DELETES ? deletes : inserts;
+        return kind.deletes() ? deletes : inserts;
     }
 }

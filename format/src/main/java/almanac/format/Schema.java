@@ -12,6 +12,8 @@ import java.util.Objects;
  * other columns in this order, each as a varint length and UTF-8 bytes.
  */
 public record Schema(List<String> columns, int keyIndex) {
+    private static final int FILE_FORMAT_VERSION = 1;
+
     public Schema {
         columns = List.copyOf(columns);
         Objects.checkIndex(keyIndex, columns.size());
@@ -91,6 +93,17 @@ public record Schema(List<String> columns, int keyIndex) {
             named.put(columns.get(column), row.get(column));
         }
         return named;
+    }
+
+    /** A file of its own, still in memory. */
+    public FileRef toFile() {
+        Encoder out = new Encoder().number(FILE_FORMAT_VERSION);
+        encode(out);
+        return FileRef.seal(out);
+    }
+
+    public static Schema ofFile(byte[] file) {
+        return decode(new Decoder(file).expectFormat(FILE_FORMAT_VERSION, "a file of columns"));
     }
 
     void encode(Encoder out) {

@@ -35,6 +35,7 @@ public record Table(Snapshot snapshot, Base base) {
         return base.file().bytes() + Run.bytes(snapshot.edits());
     }
 
+    /** Its keyed files, newest first. The row files lie beneath them. */
     public List<Layer> layers() {
         return layers(snapshot.edits(), base.file());
     }

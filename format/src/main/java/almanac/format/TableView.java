@@ -5,21 +5,26 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A table at one version, merged on read. It is immutable, so any thread reads it without a lock. */
+/**
+ * A table at one version, merged on read. It is immutable, so any thread reads it without a lock. A read throws {@link
+ * CorruptFileException} if any byte that it would rest on is damaged.
+ */
 public final class TableView {
     private final long version;
     private final Schema schema;
     private final KeyHash hash;
-    private final OpenLayer[] edits;
+    private final OpenLayer[] runs;
     private final @Nullable OpenLayer base;
+    private final @Nullable IndexedRows rows;
 
-    /** The layers come newest first. */
-    public TableView(long version, Schema schema, KeyHash hash, List<OpenLayer> layers) {
+    /** The layers come newest first, and the row files, if there are any, lie beneath them. */
+    public TableView(long version, Schema schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
         this.version = version;
         this.schema = schema;
         this.hash = hash;
+        this.rows = rows;
         base = !layers.isEmpty() && layers.getLast().kind() == Layer.Kind.BASE ? layers.getLast() : null;
-        edits = layers.subList(0, layers.size() - (base == null ? 0 : 1)).toArray(new OpenLayer[0]);
+        runs = layers.subList(0, layers.size() - (base == null ? 0 : 1)).toArray(new OpenLayer[0]);
     }
 
     public long version() {
@@ -34,25 +39,45 @@ public final class TableView {
         return hash;
     }
 
+    /** Its keyed files. */
     public List<OpenLayer> layers() {
-        List<OpenLayer> layers = new ArrayList<>(Arrays.asList(edits));
+        List<OpenLayer> layers = new ArrayList<>(Arrays.asList(runs));
         if (base != null) {
             layers.add(base);
         }
         return layers;
     }
 
-    /**
-     * Finds the rows, or returns null if they hold more than {@code maxBytes}. Throws {@link CorruptFileException} if any
-     * byte that the answer would rest on is damaged.
-     */
+    public @Nullable IndexedRows rows() {
+        return rows;
+    }
+
+    /** The same without so many of its newest layers. */
+    public TableView below(int layers) {
+        List<OpenLayer> all = layers();
+        return new TableView(version, schema, hash, all.subList(layers, all.size()), rows);
+    }
+
+    /** Finds the rows of as many of the first keys as hold about so many bytes, and of one at least. */
+    public Rows lookupFirst(Keys keys, int maxBytes) {
+        for (int count = keys.count(); ; count = Math.max(1, count / 4)) {
+            Rows found = lookup(keys.first(count), count <= 1 ? Integer.MAX_VALUE : maxBytes);
+            if (found != null) {
+                return found;
+            }
+        }
+    }
+
+    /** Finds the rows, or returns null if they hold more than {@code maxBytes}. */
     public @Nullable Rows lookup(Keys keys, int maxBytes) {
         Probe probe = new Probe(keys, hash, maxBytes);
-        if (edits.length > 0) {
-            probe.edits(edits);
+        if (runs.length > 0) {
+            probe.runs(runs);
         }
         if (base != null) {
             probe.base(base);
+        } else if (rows != null) {
+            probe.base(rows);
         }
         return probe.rows();
     }

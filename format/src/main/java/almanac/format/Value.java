@@ -13,7 +13,7 @@ public record Value(Layer.Kind kind, byte[] bytes) {
     /** The row's cells, or null if there is none. {@code file} is the file's row, if it {@link #needsFile}. */
     public byte @Nullable [] cellsOver(byte @Nullable [] file) {
         if (kind != Layer.Kind.INSERTS) {
-            return kind == Layer.Kind.DELETES ? null : bytes;
+            return kind.deletes() ? null : bytes;
         }
         if (!needsFile()) {
             return Arrays.copyOfRange(bytes, EntryBytes.cellsAt(bytes, 0), bytes.length);

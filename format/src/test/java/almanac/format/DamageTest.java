@@ -23,7 +23,7 @@ class DamageTest {
             IntStream.range(0, 150).mapToObj(row -> "key-" + row).toList();
     private final List<Layer> layers = stack("a");
     private final List<OpenLayer> open = Stacks.open(layers);
-    private final TableView view = new TableView(3, new Schema(List.of("id", "a"), 0), HASH, open);
+    private final TableView view = new TableView(3, new Schema(List.of("id", "a"), 0), HASH, open, null);
     private final List<Supplier<Object>> reads = reads();
     private final List<Object> right = reads.stream().map(Supplier::get).toList();
 
@@ -154,7 +154,7 @@ class DamageTest {
         }
         return Table.layers(
                 List.of(Stacks.run(older, 2, HASH, 0), Stacks.run(newer, 3, HASH, 0)),
-                new FileLayer(Stacks.data(base, HASH, 1, false), true));
+                FileLayer.keyed(Stacks.data(base, HASH, 1, false), true));
     }
 
     private static List<byte[]> files(List<Layer> layers) {

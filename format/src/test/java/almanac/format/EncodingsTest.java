@@ -93,13 +93,17 @@ class EncodingsTest {
         Schema schema = new Schema(List.of("a", "id"), 1);
         Base base = Base.NONE
                 .create(1, schema)
-                .replace(2, number, new Base.Live(schema, new FileLayer(run.inserts(), false), List.of(), List.of()), 1)
+                .replace(
+                        2,
+                        number,
+                        new Base.Live(schema, FileLayer.keyed(run.inserts(), false), List.of(), List.of()),
+                        1)
                 .replace(
                         3,
                         number,
                         new Base.Live(
                                 schema,
-                                new FileLayer(run.deletes(), true),
+                                FileLayer.keyed(run.deletes(), true),
                                 List.of(run),
                                 List.of(new Rename("b", "a"))),
                         1);

@@ -47,7 +47,7 @@ class MergeRuleTest {
                             hash,
                             base.isEmpty()
                                     ? FileLayer.EMPTY
-                                    : new FileLayer(Stacks.data(base, hash, random.nextInt(3), false), true),
+                                    : FileLayer.keyed(Stacks.data(base, hash, random.nextInt(3), false), true),
                             runs,
                             rows,
                             everyKey);
@@ -105,7 +105,8 @@ class MergeRuleTest {
                 1,
                 new Schema(List.of("id", "a", "b"), 0),
                 stack.hash(),
-                Stacks.open(Table.layers(stack.runs(), stack.data())));
+                Stacks.open(Table.layers(stack.runs(), stack.data())),
+                null);
     }
 
     private static List<MergeCursor> cursors(List<Layer> layers, KeyHash hash, int sliceBytes) {

@@ -3,7 +3,7 @@ package almanac.cli.upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Limits;
-import almanac.engine.port.RowSorter.Dialect;
+import almanac.engine.port.RowParser.Dialect;
 import almanac.server.csv.Header;
 import almanac.server.csv.HeaderSearch;
 import almanac.server.csv.RecordCutter;

@@ -11,7 +11,7 @@ import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
 import almanac.engine.AlmanacException;
 import almanac.engine.Problem;
-import almanac.engine.port.RowSorter.Dialect;
+import almanac.engine.port.RowParser.Dialect;
 import almanac.server.csv.CsvFault;
 import almanac.server.http.CsvRequest;
 import java.io.IOException;

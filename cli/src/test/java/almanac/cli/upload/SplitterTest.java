@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
-import almanac.engine.port.RowSorter.Dialect;
+import almanac.engine.port.RowParser.Dialect;
 import almanac.server.csv.CsvFault;
 import almanac.server.csv.Slice;
 import de.siegmar.fastcsv.reader.CsvReader;

@@ -7,6 +7,7 @@ import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.FileRows;
 import almanac.format.Cells;
 import almanac.format.Entry;
 import almanac.format.Key;
@@ -86,8 +87,9 @@ final class RowEdits {
         var entries = meanwhile(
                 entryKeys,
                 () -> node.layers().find(Run.layers(table.snapshot().edits()), entryKeys, ObjectStore.Lane.PROMPT));
-        var rows =
-                meanwhile(rowKeys, () -> node.layers().fileRows(table.base().file(), rowKeys, ObjectStore.Lane.PROMPT));
+        var rows = meanwhile(
+                rowKeys,
+                () -> node.fileRows().find(FileRows.Source.of(draft.name(), table), rowKeys, ObjectStore.Lane.PROMPT));
         draft.readOutcomes(idempotencyKeys);
         saved = node.await(entries);
         fileRows = node.await(rows);

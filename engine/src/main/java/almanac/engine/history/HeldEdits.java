@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Node;
 import almanac.engine.Page;
+import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.format.Entry;
 import almanac.format.Key;
@@ -30,11 +32,13 @@ final class HeldEdits {
     private static final int KEYS_AT_ONCE = 16;
 
     private final Node node;
+    private final TableName name;
     private final Table table;
     private final boolean onlyClashes;
     private long bytes;
 
-    HeldEdits(Node node, Table table, boolean onlyClashes) {
+    HeldEdits(Node node, TableName name, Table table, boolean onlyClashes) {
+        this.name = name;
         this.node = node;
         this.table = table;
         this.onlyClashes = onlyClashes;
@@ -95,7 +99,7 @@ final class HeldEdits {
         LayerReader layers = node.layers();
         Map<Key, Value> entries = layers.find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
         Map<Key, Value> notes = layers.find(Run.layers(table.base().notes()), keys, Lane.PROMPT);
-        Map<Key, byte[]> fileRows = layers.fileRows(table.base().file(), keys, Lane.PROMPT);
+        Map<Key, byte[]> fileRows = node.fileRows().find(FileRows.Source.of(name, table), keys, Lane.PROMPT);
         Schema schema = table.schema();
         List<String> names = schema.cellNames();
         List<Reads.HeldEdit> held = new ArrayList<>();

@@ -8,11 +8,15 @@ import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.TableScan;
 import almanac.format.Cells;
 import almanac.format.Commit;
 import almanac.format.Entry;
 import almanac.format.Key;
 import almanac.format.MergeCursor;
+import almanac.format.Records;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Slice;
@@ -82,8 +86,10 @@ public final class Reads {
 
     private final Node node;
     private final History history;
+    private final LocalTables local;
 
-    public Reads(Node node, History history) {
+    public Reads(Node node, History history, LocalTables local) {
+        this.local = local;
         this.node = node;
         this.history = history;
     }
@@ -127,7 +133,7 @@ public final class Reads {
             long through = after;
             for (long bytes = 0; !snapshots.isEmpty() && changes.size() < limit && bytes < PAGE_BYTES; through++) {
                 bytes += snapshots.element().commit().change().bytes();
-                addChanges(snapshots.remove(), current.base().oldestVersion(), changes);
+                addChanges(name, snapshots.remove(), current.base().oldestVersion(), changes);
             }
             return new Changes(changes, through, through < latest.version());
         });
@@ -135,28 +141,17 @@ public final class Reads {
 
     /** All the pages that follow from a first one are of its version. */
     public RowPage rows(TableName name, @Nullable String cursor, int limit) {
-        long[] place = placeOf(cursor);
+        long[] place = placeOf(cursor, 3);
         Table table = paged(name, cursor, place[0]);
-        Schema schema = table.schema();
         return History.unlessExpired(() -> new RowPage(
-                table.version(),
-                schema,
-                Scans.page(
-                        node,
-                        table.layers(),
-                        table.hash(),
-                        place[1],
-                        limit,
-                        MergeCursor::nextRow,
-                        at -> schema.named(at.key().text(), Cells.decode(at.cells())),
-                        hash -> Page.cursor(table.version(), hash))));
+                table.version(), table.schema(), new RowPages(node, table, limit).from(place[1], place[2])));
     }
 
     /** The edits that a table holds against its file. All the pages that follow from a first one are of its version. */
     public Page<HeldEdit> heldEdits(TableName name, boolean onlyClashes, @Nullable String cursor, int limit) {
-        long[] place = placeOf(cursor);
+        long[] place = placeOf(cursor, 2);
         Table table = paged(name, cursor, place[0]);
-        return History.unlessExpired(() -> new HeldEdits(node, table, onlyClashes).page(place[1], limit));
+        return History.unlessExpired(() -> new HeldEdits(node, name, table, onlyClashes).page(place[1], limit));
     }
 
     /** Which places of a row are held, without their values. */
@@ -165,12 +160,12 @@ public final class Reads {
     /** For those of the keys that have edits, in the latest version. */
     public List<EditMark> editMarks(TableName name, List<String> keys) {
         Table table = history.existing(name);
-        return History.unlessExpired(() -> new HeldEdits(node, table, false).marks(keys));
+        return History.unlessExpired(() -> new HeldEdits(node, name, table, false).marks(keys));
     }
 
-    /** The version and the hash at which a page starts. */
-    private static long[] placeOf(@Nullable String cursor) {
-        return cursor == null ? new long[2] : Page.numbers(cursor, 2);
+    /** The version of a page, and then where in it the page starts. */
+    private static long[] placeOf(@Nullable String cursor, int numbers) {
+        return cursor == null ? new long[numbers] : Page.numbers(cursor, numbers);
     }
 
     private Table paged(TableName name, @Nullable String cursor, long version) {
@@ -187,35 +182,30 @@ public final class Reads {
         Table latest = version == null ? history.existing(name) : history.latest(name);
         try (History.Pinned pinned = history.pin(name, version == null ? latest.version() : version)) {
             Table table = pinned.table();
-            output.begin(table.version(), table.schema());
-            int bits = Slice.bitsFor(table.layers(), node.sizes().sliceBytes());
-            Deque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
-            for (int index = 0; index < 1 << bits || !ahead.isEmpty(); index++) {
-                if (index < 1 << bits) {
-                    Slice slice = new Slice(bits, index);
-                    ahead.add(node.scheduler().spawn(() -> format(table, slice, output)));
+            History.unlessExpired(() -> {
+                try (TableScan scan = TableScan.of(node, local, table)) {
+                    output.begin(table.version(), table.schema());
+                    scan.forEach(
+                            SLICES_AHEAD,
+                            rows -> format(table.schema(), rows, output),
+                            formatted -> node.await(output.write(formatted)));
                 }
-                if (ahead.size() > SLICES_AHEAD || index >= (1 << bits) - 1) {
-                    node.await(output.write(History.unlessExpired(() -> node.await(ahead.remove()))));
-                }
-            }
+                return true;
+            });
         }
     }
 
-    private byte[] format(Table table, Slice slice, Output output) {
-        MergeCursor cursor = node.layers().open(table.layers(), table.hash(), slice, ObjectStore.Lane.BULK);
-        return node.compute(() -> {
-            List<byte[]> keys = new ArrayList<>();
-            List<byte[]> cells = new ArrayList<>();
-            while (cursor.nextRow()) {
-                keys.add(cursor.key().bytes());
-                cells.add(cursor.cells());
-            }
-            return output.format(table.schema(), keys, cells);
-        });
+    private static byte[] format(Schema schema, Records rows, Output output) {
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> cells = new ArrayList<>();
+        while (rows.next()) {
+            keys.add(rows.key());
+            cells.add(rows.value());
+        }
+        return output.format(schema, keys, cells);
     }
 
-    private void addChanges(Snapshot snapshot, long oldestVersion, List<Change> changes) {
+    private void addChanges(TableName name, Snapshot snapshot, long oldestVersion, List<Change> changes) {
         Commit commit = snapshot.commit();
         if (commit.kind() != Commit.Kind.EDIT) {
             changes.add(new Change(snapshot.version(), commit, null, null, false));
@@ -232,7 +222,8 @@ public final class Reads {
         List<Key> overFile = entries.keySet().stream()
                 .filter(key -> hasFile && requireNonNull(entries.get(key)).needsFile())
                 .toList();
-        Map<Key, byte[]> fileRows = node.layers().fileRows(table.base().file(), overFile, ObjectStore.Lane.PROMPT);
+        Map<Key, byte[]> fileRows =
+                node.fileRows().find(FileRows.Source.of(name, table), overFile, ObjectStore.Lane.PROMPT);
         entries.forEach((key, value) -> {
             boolean partial = !hasFile && value.needsFile();
             byte[] cells = value.cellsOver(fileRows.get(key));

@@ -2,10 +2,14 @@ package almanac.engine.port;
 
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
+import almanac.format.Output;
+import almanac.format.RowGroups;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
-/** A serving node's own copies of large files. They outlast a restart, which makes each one a checkpoint. */
+/** A serving node's or a builder's own copies of large files. They outlast a restart, which makes each one a checkpoint. */
 public interface MappedFiles {
     /**
      * How a file comes to this node.
@@ -22,6 +26,26 @@ public interface MappedFiles {
      * checksum is there. It takes as long as the download does. A file isn't opened again before its release.
      */
     CompletableFuture<KeyedFile> open(FileRef file, Route route);
+
+    /** As {@link #open}, for a row file, which is kept unpacked. */
+    CompletableFuture<RowGroups> openRows(FileRef file, Route route);
+
+    /**
+     * Writes a file that this node works out for itself, on another thread, and maps it. Its name is like an object's, and
+     * isn't used again before its release.
+     */
+    CompletableFuture<MemorySegment> make(String name, long expectedBytes, Consumer<Output> content);
+
+    /** Maps what {@link #make} once wrote under that name. Fails unless it is here and sound, with nothing to release. */
+    CompletableFuture<MemorySegment> find(String name);
+
+    /** As {@link #release(FileRef)}, for a file that was made or found. */
+    void release(String name);
+
+    long usableBytes();
+
+    /** False while the disk fails, and for a while after. Any thread. */
+    boolean isSound();
 
     /** Soon after, reading it throws {@link IllegalStateException}, and it is deleted unless it has been opened again. */
     void release(FileRef file);

@@ -59,9 +59,12 @@ final class Meetings {
         this.keepsRuns = keepsRuns;
     }
 
-    Meetings hold(Batch batch) {
-        for (int index = 0; index < batch.keys().size(); index++) {
+    /** Lets go of their rows afterwards. */
+    Meetings hold(Batch batch, int from, int to) {
+        for (int index = from; index < to; index++) {
             hold(batch, index);
+            batch.old()[index] = null;
+            batch.fresh()[index] = null;
         }
         return this;
     }

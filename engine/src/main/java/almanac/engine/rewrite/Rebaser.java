@@ -5,6 +5,7 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Damage;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.task.Tasks;
@@ -118,8 +119,7 @@ public final class Rebaser {
             Tasks.forEach(node.scheduler(), 1 << partitionBits, PARTITIONS_AT_ONCE, partition -> {
                 Meetings meetings = new Meetings(table, replacement.schema(), rule, soFar.terms(), keepsRuns);
                 for (Slice slice : new Slice(partitionBits, partition).split(sliceBits)) {
-                    Meetings.Batch batch = read(slice);
-                    node.compute(() -> meetings.hold(batch));
+                    meet(read(slice), meetings);
                 }
                 counts = counts.plus(meetings.counts());
                 edits.add(partition, meetings.edits);
@@ -127,6 +127,21 @@ public final class Rebaser {
                 report.add(partition, meetings.report);
             });
             return soFar.and(table.version(), runs, keepsRuns, edits.finish(), notes.finish(), report.finish(), counts);
+        }
+
+        /** The rows of a row set come a few megabytes at a time, however small their entries. */
+        private void meet(Meetings.Batch batch, Meetings meetings) {
+            FileRows.Source old = FileRows.Source.of(name, table);
+            FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.file());
+            for (int next = 0; next < batch.keys().size(); ) {
+                int from = next;
+                var oldEnd = node.scheduler()
+                        .spawn(() -> node.fileRows().fillFirst(old, batch.keys(), batch.old(), from, lane));
+                int freshEnd = node.fileRows().fillFirst(fresh, batch.keys(), batch.fresh(), from, lane);
+                int to = Math.min(node.await(oldEnd), freshEnd);
+                node.compute(() -> meetings.hold(batch, from, to));
+                next = to;
+            }
         }
 
         private Meetings.Batch read(Slice slice) {

@@ -4,22 +4,27 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
 import almanac.engine.task.Tasks;
-import almanac.format.Key;
+import almanac.format.Base;
+import almanac.format.Encoder;
+import almanac.format.IndexedRows;
 import almanac.format.KeyHash;
 import almanac.format.KeyedFile;
-import almanac.format.Layer;
+import almanac.format.Keys;
 import almanac.format.MergeCursor;
 import almanac.format.OpenLayer;
+import almanac.format.Overlay;
+import almanac.format.Records;
+import almanac.format.Rows;
 import almanac.format.Slice;
 import almanac.format.TableView;
-import almanac.format.Value;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** Counts and checks a copy's rows, away from the edit path and only when someone asks. */
 public final class Census {
@@ -42,6 +47,9 @@ public final class Census {
     /** What wasn't asked for is 0, and so is the version of a copy that isn't loaded. */
     public record Report(long version, long rows, long digest) {}
 
+    private static final int LOOKUP_BYTES = 4 << 20;
+    private static final int KEYS_AT_ONCE = 1024;
+
     private final Node node;
     private final Copies copies;
 
@@ -50,16 +58,26 @@ public final class Census {
         this.copies = copies;
     }
 
-    /** The rows of a table, and a sum of their hashes, whichever way its slices are read. */
-    public static Report digest(Node node, long version, int bits, Function<Slice, Supplier<MergeCursor>> open) {
-        long[] total = new long[2];
-        Tasks.forEach(node.scheduler(), 1 << bits, 2, index -> {
-            Supplier<MergeCursor> cursor = open.apply(new Slice(bits, index));
-            Report slice = node.compute(() -> digest(cursor.get()));
-            total[0] += slice.rows();
-            total[1] += slice.digest();
-        });
-        return new Report(version, total[0], total[1]);
+    /** The rows of a table, and a sum of their hashes, in whichever order and pieces they are read. Any thread. */
+    public static final class Digest {
+        private final KeyHash hash = new KeyHash(0);
+        private final LongAdder rows = new LongAdder();
+        private final LongAdder sum = new LongAdder();
+
+        public Digest add(Records records) {
+            long count = 0;
+            long total = 0;
+            for (; records.next(); count++) {
+                total += hash.of(records.array(), records.start(), records.length());
+            }
+            rows.add(count);
+            sum.add(total);
+            return this;
+        }
+
+        public Report of(long version) {
+            return new Report(version, rows.sum(), sum.sum());
+        }
     }
 
     Report answer(Ask ask) {
@@ -68,70 +86,86 @@ public final class Census {
         if (copy == null || view == null || ask.depth() == Depth.VERSION) {
             return new Report(view == null ? 0 : view.version(), 0, 0);
         }
-        List<OpenLayer> layers = view.layers();
         return copies.keepingFiles(
                 copy,
                 view,
-                () -> ask.depth() == Depth.ROWS
-                        ? new Report(view.version(), count(copy, view.hash(), layers), 0)
-                        : digest(
-                                node,
-                                view.version(),
-                                bitsFor(layers),
-                                slice -> () -> cursor(layers, view.hash(), slice)));
+                () -> ask.depth() == Depth.ROWS ? new Report(view.version(), count(copy, view), 0) : digest(view));
     }
 
-    /** What a layer adds depends only on the rows below it, which no compaction changes; so each is counted once. */
-    private long count(Copy copy, KeyHash hash, List<OpenLayer> layers) {
-        long baseVersion = copy.base.version();
+    /** What a layer of edits adds depends only on the rows below it, which no compaction changes; so each is counted once. */
+    private long count(Copy copy, TableView view) {
+        Base base = copy.base;
         // Runs outlive a replace, and then lie over other rows.
-        Map<KeyedFile, Long> known = baseVersion == copy.countedBase ? copy.rowsAdded : Map.of();
+        Map<KeyedFile, Long> known = base.version() == copy.countedBase ? copy.rowsAdded : Map.of();
         Map<KeyedFile, Long> added = node.compute(() -> {
             Map<KeyedFile, Long> counts = new HashMap<>();
-            for (int index = 0; index < layers.size(); index++) {
-                OpenLayer layer = layers.get(index);
-                Long count = known.get(layer.files()[0]);
-                counts.put(
-                        layer.files()[0],
-                        count != null ? count : added(layer, layers.subList(index + 1, layers.size()), hash));
+            List<OpenLayer> layers = view.layers();
+            for (int index = 0;
+                    index < layers.size() && !layers.get(index).kind().isOfFile();
+                    index++) {
+                KeyedFile first = layers.get(index).files()[0];
+                Long count = known.get(first);
+                counts.put(first, count != null ? count : added(view.below(index), view.below(index + 1)));
             }
             return counts;
         });
         copy.rowsAdded = added;
-        copy.countedBase = baseVersion;
-        return added.values().stream().mapToLong(Long::longValue).sum();
+        copy.countedBase = base.version();
+        return base.file().rows()
+                + added.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    private long added(OpenLayer layer, List<OpenLayer> below, KeyHash hash) {
-        if (below.isEmpty() && layer.kind().isOfFile()) {
-            return Arrays.stream(layer.files())
-                    .mapToLong(file -> file.layout().rows())
-                    .sum();
-        }
-        List<OpenLayer> file =
-                below.stream().filter(under -> under.kind().isOfFile()).toList();
+    private long added(TableView with, TableView without) {
+        List<OpenLayer> top = with.layers().subList(0, 1);
         long added = 0;
-        for (Slice slice : Slice.ALL.split(bitsFor(List.of(layer)))) {
-            for (MergeCursor at = cursor(List.of(layer), hash, slice); at.next(); ) {
-                Key key = at.key();
-                added += (isRow(at.value(), file, key) ? 1 : 0) - (holdsRow(below, file, key) ? 1 : 0);
+        for (Slice slice : Slice.ALL.split(bitsFor(top))) {
+            List<byte[]> keys = new ArrayList<>();
+            for (MergeCursor at = MergeCursor.of(top, with.hash(), slice); at.next(); ) {
+                keys.add(at.key().bytes());
             }
+            added += rowsAmong(keys, with) - rowsAmong(keys, without);
         }
         return added;
     }
 
-    private static boolean isRow(Value value, List<OpenLayer> file, Key key) {
-        return value.needsFile() ? holdsRow(file, file, key) : value.kind() != Layer.Kind.DELETES;
+    private static long rowsAmong(List<byte[]> keys, TableView view) {
+        long found = 0;
+        for (int from = 0; from < keys.size(); ) {
+            List<byte[]> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+            Rows rows = view.lookupFirst(Keys.of(some.size(), some::get), LOOKUP_BYTES);
+            found += IntStream.range(0, rows.count()).filter(rows::found).count();
+            from += rows.count();
+        }
+        return found;
     }
 
-    private static boolean holdsRow(List<OpenLayer> layers, List<OpenLayer> file, Key key) {
-        for (OpenLayer layer : layers) {
-            byte[] value = layer.fileFor(key.hash()).get(key.hash(), key.bytes());
-            if (value != null) {
-                return isRow(new Value(layer.kind(), value), file, key);
-            }
+    private Report digest(TableView view) {
+        Digest digest = new Digest();
+        List<OpenLayer> layers = view.layers();
+        IndexedRows rows = view.rows();
+        if (rows != null) {
+            Tasks.forEach(
+                    node.scheduler(),
+                    rows.set().files().size(),
+                    2,
+                    file -> node.compute(() -> {
+                        Encoder shown = new Encoder();
+                        rows.file(file).forEachBatch(records -> {
+                            shown.clear();
+                            Overlay.addShown(layers, view.hash(), records, shown);
+                            digest.add(Records.of(shown));
+                        });
+                        return true;
+                    }));
         }
-        return false;
+        int bits = bitsFor(layers);
+        Tasks.forEach(
+                node.scheduler(),
+                1 << bits,
+                2,
+                index -> node.compute(() -> digest.add(MergeCursor.of(layers, view.hash(), new Slice(bits, index))
+                        .rows())));
+        return digest.of(view.version());
     }
 
     private int bitsFor(List<OpenLayer> layers) {
@@ -144,20 +178,5 @@ public final class Census {
             bits = Math.max(bits, Integer.numberOfTrailingZeros(layer.files().length));
         }
         return Math.max(bits, Slice.bitsToSplit(bytes, node.sizes().sliceBytes()));
-    }
-
-    private static MergeCursor cursor(List<OpenLayer> layers, KeyHash hash, Slice slice) {
-        return new MergeCursor(
-                layers.stream().map(layer -> layer.fragment(slice)).toList(), hash, slice);
-    }
-
-    private static Report digest(MergeCursor cursor) {
-        KeyHash cellHash = new KeyHash(0);
-        long rows = 0;
-        long digest = 0;
-        for (; cursor.nextRow(); rows++) {
-            digest += (cursor.hash() | 1) * (cellHash.of(cursor.cells()) | 1);
-        }
-        return new Report(0, rows, digest);
     }
 }

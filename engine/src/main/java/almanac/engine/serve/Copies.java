@@ -10,13 +10,15 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.storage.Damage;
+import almanac.engine.storage.OpenFiles;
+import almanac.engine.storage.OpenRowSets;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
+import almanac.format.IndexedRows;
 import almanac.format.TableView;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +36,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,7 +71,8 @@ public final class Copies {
     private final Set<Copy> behind = new LinkedHashSet<>();
     private final NavigableSet<TableName> failedReads =
             new ConcurrentSkipListSet<>(Comparator.comparing(TableName::toString));
-    private final List<Staging.Stage> staged = new ArrayList<>();
+    private final OpenRowSets sets;
+    private final StagedFiles staged;
     /** Copies whose files the store has lost. For a moment it looks the same when the mirror is behind the cleaner. */
     private final Map<Copy, Long> lostSinceMillis = new HashMap<>();
 
@@ -82,16 +84,18 @@ public final class Copies {
     /** Whether every copy that the node had at its start is loaded or behind. */
     private boolean listed;
 
-    public Copies(Node node, MappedFiles disk) {
+    public Copies(Node node, MappedFiles disk, OpenFiles openFiles, OpenRowSets sets) {
         this.node = node;
         this.disk = disk;
-        this.openFiles = new OpenFiles(node, disk);
+        this.openFiles = openFiles;
+        this.sets = sets;
+        this.staged = new StagedFiles(node, openFiles, sets);
         this.firstLoads = new Permits(node.scheduler(), LOADS_AT_ONCE);
     }
 
     public void start() {
         node.catalog().onChange(this::changed);
-        node.calls().answer(Staging.Stage.class, this::stage);
+        staged.start();
         node.calls().answer(Census.Ask.class, new Census(node, this)::answer);
         node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
         Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);
@@ -140,6 +144,8 @@ public final class Copies {
                 .filter(file -> file.address() instanceof Address.Stored)
                 .toList();
         held.forEach(file -> openFiles.acquire(file, MappedFiles.Route.STORE));
+        IndexedRows rows =
+                copy.rows == null ? null : sets.acquireIfOpen(copy.rows.set().id());
         try {
             return read.get();
         } catch (CorruptFileException | CompletionException unreadable) {
@@ -149,7 +155,15 @@ public final class Copies {
                     "The copy on " + node.id() + " is damaged, and is being loaded again. Try again.");
         } finally {
             held.forEach(openFiles::release);
+            if (rows != null) {
+                sets.release(rows.set());
+            }
         }
+    }
+
+    /** Says that a read of whatever this node has of a table met damage. */
+    public void reportDamage(TableName name) {
+        failedReads.add(name);
     }
 
     /** The version below which this node shouldn't answer, since it has given that one from another copy or a former one. */
@@ -324,29 +338,28 @@ public final class Copies {
     }
 
     private PropagationWorkflow startWorkflow(Copy copy) {
-        return new PropagationWorkflow(node, openFiles, copy, requireNonNull(copy.wanted), mirrorAsOfMillis);
+        return new PropagationWorkflow(node, openFiles, sets, copy, requireNonNull(copy.wanted), mirrorAsOfMillis);
     }
 
     private void unload(Copy copy) {
         copy.view = null;
         copy.files.keySet().forEach(openFiles::release);
         copy.files = Map.of();
+        if (copy.rows != null) {
+            sets.forget(copy.rows.set());
+            sets.release(copy.rows.set());
+            copy.rows = null;
+        }
         copy.generation = 0;
         copy.published.raise();
     }
 
-    private boolean stage(Staging.Stage stage) {
-        staged.add(stage);
-        node.await(openFiles.acquire(stage.file(), stage.route()));
-        return true;
-    }
-
     private void tidy() {
-        unstage(stage -> {
-            Copy copy = copies.get(stage.table());
-            return node.catalog().revision() >= stage.guard().generation()
-                    && !node.catalog().has(stage.guard().key())
-                    && (copy == null || !isOnOlderSnapshot(copy, stage));
+        staged.tidy((table, generation) -> {
+            Copy copy = copies.get(table);
+            // A table that is edited without pause is always a little behind, but soon past the swap that ended the
+            // record.
+            return copy != null && behind.contains(copy) && copy.generation < generation;
         });
         if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null || isLost(copy))) {
             ready = true;
@@ -358,21 +371,6 @@ public final class Copies {
         return node.nowMillis() - lostSinceMillis.getOrDefault(copy, node.nowMillis()) > STALE_MILLIS;
     }
 
-    private void unstage(Predicate<Staging.Stage> isOver) {
-        staged.removeIf(stage -> {
-            boolean over = isOver.test(stage);
-            if (over) {
-                openFiles.release(stage.file());
-            }
-            return over;
-        });
-    }
-
-    /** A copy that is still on its way may be about to use a staged file. */
-    private boolean isOnOlderSnapshot(Copy copy, Staging.Stage stage) {
-        return behind.contains(copy) && !copy.files.containsKey(stage.file());
-    }
-
     /** Loading verifies every file whole, so it finds all the damage, and fetches only the files that have some. */
     private void reloadDamaged() {
         for (TableName name = failedReads.pollFirst(); name != null; name = failedReads.pollFirst()) {
@@ -380,7 +378,7 @@ public final class Copies {
             if (copy != null && copy.view != null) {
                 LOG.warn("A file of the copy of {} is damaged, and will be fetched again", name);
                 // A file that stays open for its staging would come back unverified.
-                unstage(stage -> copy.files.containsKey(stage.file()));
+                staged.drop(name);
                 copy.damaged = true;
                 copy.view = null;
                 follow(name);

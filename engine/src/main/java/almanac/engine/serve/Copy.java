@@ -6,6 +6,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Signal;
 import almanac.format.Base;
 import almanac.format.FileRef;
+import almanac.format.IndexedRows;
 import almanac.format.KeyedFile;
 import almanac.format.TableView;
 import java.util.Map;
@@ -41,6 +42,10 @@ final class Copy {
 
     Base base = Base.NONE;
     Map<FileRef, KeyedFile> files = Map.of();
+
+    /** What it holds of the node's open row sets. */
+    @Nullable
+    IndexedRows rows;
     /** A read has met damage, and the workflow has yet to drop the files. */
     boolean damaged;
 

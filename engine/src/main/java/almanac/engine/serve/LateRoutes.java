@@ -1,5 +1,7 @@
 package almanac.engine.serve;
 
+import almanac.engine.Node;
+import almanac.engine.TableName;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.format.Address;
 import almanac.format.FileRef;
@@ -21,6 +23,14 @@ final class LateRoutes {
     private static final int MOST_NEIGHBOURS = 8;
 
     private LateRoutes() {}
+
+    /** For this node's copy of a table. */
+    static SequencedMap<FileRef, Route> plan(Node node, TableName table, List<FileRef> files) {
+        List<String> holders = files.stream().anyMatch(LateRoutes::isData)
+                ? node.placement(table).holders()
+                : List.of();
+        return plan(files, node.id(), holders, node.members()::isLive, node.scheduler()::random);
+    }
 
     /** In the order in which to fetch them. */
     static SequencedMap<FileRef, Route> plan(

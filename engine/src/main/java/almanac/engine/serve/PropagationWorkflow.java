@@ -6,12 +6,16 @@ import almanac.engine.Node;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.OpenFiles;
+import almanac.engine.storage.OpenRowSets;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.FileRef;
+import almanac.format.IndexedRows;
 import almanac.format.KeyedFile;
 import almanac.format.Layer;
 import almanac.format.OpenLayer;
+import almanac.format.RowSet;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import almanac.format.TableView;
@@ -31,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * a checkpoint of its own on the node's disk: after a crash, only those that are missing are fetched.
  */
 final class PropagationWorkflow {
+    /** Readers of the last changes before a replace still look rows up in the file before it. */
+    private static final long OLD_ROWS_MILLIS = 3000;
+
     enum Step {
         PLAN,
         FETCH,
@@ -39,6 +46,7 @@ final class PropagationWorkflow {
 
     private final Node node;
     private final OpenFiles openFiles;
+    private final OpenRowSets sets;
     private final Copy copy;
     private final Pointer target;
     private final long generation;
@@ -49,7 +57,9 @@ final class PropagationWorkflow {
     private byte[] fresh = new byte[0];
 
     /** Starts to plan. The target was the table's pointer at {@code asOfMillis} or later. */
-    PropagationWorkflow(Node node, OpenFiles openFiles, Copy copy, Versioned<Pointer> target, long asOfMillis) {
+    PropagationWorkflow(
+            Node node, OpenFiles openFiles, OpenRowSets sets, Copy copy, Versioned<Pointer> target, long asOfMillis) {
+        this.sets = sets;
         this.node = node;
         this.openFiles = openFiles;
         this.copy = copy;
@@ -64,14 +74,38 @@ final class PropagationWorkflow {
         Table table = node.await(plan);
         copy.step = Step.FETCH;
         List<Layer> layers = table.layers();
-        Map<FileRef, KeyedFile> files = fetchAndVerify(layers);
+        RowSet set = table.base().file().rowSet();
+        boolean bringsRows =
+                !set.isEmpty() && (copy.rows == null || !copy.rows.set().equals(set));
+        CompletableFuture<IndexedRows> opening = bringsRows
+                ? sets.acquire(set, table.hash(), () -> LateRoutes.plan(node, copy.name, set.files()))
+                : null;
+        Map<FileRef, KeyedFile> files;
+        IndexedRows rows;
+        try {
+            files = fetchAndVerify(layers);
+            rows = opening != null ? node.await(opening) : set.isEmpty() ? null : copy.rows;
+        } catch (RuntimeException e) {
+            // Kept a while, so that the next try finds the files that did arrive.
+            node.scheduler().start("release", () -> {
+                node.scheduler().sleep(Copies.RETRY_MILLIS * 50);
+                fetches.keySet().forEach(openFiles::release);
+                if (bringsRows) {
+                    sets.release(set);
+                }
+            });
+            throw e;
+        }
         copy.step = Step.APPLY;
-        publish(table, apply(table, layers, files), files);
+        publish(table, apply(table, layers, files, rows), files);
     }
 
     /** For an empty copy whose files are all in packs, fetches them with no task, and says so: {@link #run} won't wait. */
     CompletableFuture<Boolean> readAhead() {
         return plan.thenCompose(table -> {
+            if (!table.base().file().rowSet().isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+            }
             for (Layer layer : table.layers()) {
                 for (FileRef file : layer.files().files()) {
                     if (file.address() instanceof Address.Stored) {
@@ -112,40 +146,33 @@ final class PropagationWorkflow {
     private Map<FileRef, KeyedFile> fetchAndVerify(List<Layer> layers) {
         Map<FileRef, KeyedFile> files = new HashMap<>();
         List<FileRef> lacking = new ArrayList<>();
-        try {
-            for (Layer layer : layers) {
-                for (FileRef file : layer.files().files()) {
-                    KeyedFile held = copy.files.get(file);
-                    byte[] bytes = held == null ? fromFresh(file) : null;
-                    if (held != null || bytes != null) {
-                        files.put(file, held != null ? held : KeyedFile.of(requireNonNull(bytes)));
-                    } else {
-                        lacking.add(file);
-                    }
+        for (Layer layer : layers) {
+            for (FileRef file : layer.files().files()) {
+                KeyedFile held = copy.files.get(file);
+                byte[] bytes = held == null ? fromFresh(file) : null;
+                if (held != null || bytes != null) {
+                    files.put(file, held != null ? held : KeyedFile.of(requireNonNull(bytes)));
+                } else {
+                    lacking.add(file);
                 }
             }
-            if (!lacking.isEmpty()) {
-                openFiles.acquireAll(copy.name, lacking, fetches);
-            }
-            fetches.forEach((file, fetch) -> files.put(file, node.await(fetch)));
-            return files;
-        } catch (RuntimeException e) {
-            // Kept a while, so that the next try finds the files that did arrive.
-            node.scheduler().start("release", () -> {
-                node.scheduler().sleep(Copies.RETRY_MILLIS * 50);
-                fetches.keySet().forEach(openFiles::release);
-            });
-            throw e;
         }
+        if (!lacking.isEmpty()) {
+            LateRoutes.plan(node, copy.name, lacking)
+                    .forEach((file, route) -> fetches.computeIfAbsent(file, _ -> openFiles.acquire(file, route)));
+        }
+        fetches.forEach((file, fetch) -> files.put(file, node.await(fetch)));
+        return files;
     }
 
-    private TableView apply(Table table, List<Layer> layers, Map<FileRef, KeyedFile> files) {
+    private TableView apply(
+            Table table, List<Layer> layers, Map<FileRef, KeyedFile> files, @Nullable IndexedRows rows) {
         List<OpenLayer> open = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             open.add(OpenLayer.of(layer, file -> requireNonNull(files.get(file))));
         }
         TableView last = copy.view;
-        return new TableView(table.version(), table.schema(), last != null ? last.hash() : table.hash(), open);
+        return new TableView(table.version(), table.schema(), last != null ? last.hash() : table.hash(), open, rows);
     }
 
     private void publish(Table table, TableView view, Map<FileRef, KeyedFile> files) {
@@ -159,6 +186,11 @@ final class PropagationWorkflow {
                 openFiles.release(file);
             }
         }
+        if (copy.rows != null && !copy.rows.equals(view.rows())) {
+            sets.keep(copy.rows.set(), OLD_ROWS_MILLIS);
+            sets.release(copy.rows.set());
+        }
+        copy.rows = view.rows();
         copy.generation = generation;
         copy.currentAsOfMillis = asOfMillis;
         copy.published.raise();

@@ -68,6 +68,7 @@ final class Spread {
     }
 
     private final Predicate<String> isLive;
+    private final List<Piece> pieces = new ArrayList<>();
     private final Map<String, Holder> holders = new TreeMap<>();
 
     Spread(Predicate<String> isLive) {
@@ -76,7 +77,14 @@ final class Spread {
 
     void add(FileRef file, List<String> wantedBy) {
         Piece piece = new Piece(file, wantedBy.size() > FEW_COPIES);
-        wantedBy.forEach(id -> holder(id).unasked.add(piece));
+        for (String id : wantedBy) {
+            // A holder that joins halfway wants the earlier files too.
+            if (!holders.containsKey(id)) {
+                holder(id).unasked.addAll(pieces);
+            }
+            holder(id).unasked.add(piece);
+        }
+        pieces.add(piece);
     }
 
     /** The fetches that can start now. Each must be {@link #ended} later. */
@@ -87,15 +95,15 @@ final class Spread {
         List<Holder> inTurn = new ArrayList<>(holders.values());
         inTurn.sort(Comparator.comparingInt(holder -> holder.sentFiles));
         for (Holder holder : inTurn) {
-            for (var pieces = holder.unasked.iterator(); pieces.hasNext(); ) {
-                Piece piece = pieces.next();
+            for (var unasked = holder.unasked.iterator(); unasked.hasNext(); ) {
+                Piece piece = unasked.next();
                 int most = holder.lagging ? LAGGING_AT_ONCE : RECEIVED_AT_ONCE;
                 if (piece.passedOn && (holder.receiving.size() >= most || !isLive.test(holder.id))) {
                     break;
                 }
                 Fetch fetch = start(holder, piece, nowMillis);
                 if (fetch != null) {
-                    pieces.remove();
+                    unasked.remove();
                     holder.receiving.add(fetch);
                     holder.progressMillis = nowMillis;
                     started.add(fetch);
@@ -131,6 +139,7 @@ final class Spread {
     /** Forgets what is outstanding, so that a node that was waited for once isn't waited for again. */
     void giveUp() {
         holders.clear();
+        pieces.clear();
     }
 
     private @Nullable Fetch start(Holder holder, Piece piece, long nowMillis) {

@@ -2,7 +2,6 @@ package almanac.engine.storage;
 
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
-import almanac.format.FileLayer;
 import almanac.format.FileLayout;
 import almanac.format.FileRef;
 import almanac.format.Fragment;
@@ -69,18 +68,6 @@ public final class LayerReader {
         }
         settle(probes, found);
         return found;
-    }
-
-    /** The stored cells of those of the keys that a file has. */
-    public Map<Key, byte[]> fileRows(FileLayer file, Collection<Key> keys, Lane lane) {
-        Map<Key, byte[]> rows = new HashMap<>();
-        find(file.layers(), keys, lane).forEach((key, value) -> {
-            byte[] cells = value.cellsOver(null);
-            if (cells != null) {
-                rows.put(key, cells);
-            }
-        });
-        return rows;
     }
 
     /** As {@link #find}, for the sorted keys of one slice. Where they are dense, it reads that slice of the layers. */

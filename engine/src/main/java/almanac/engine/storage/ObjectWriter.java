@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
@@ -18,6 +19,13 @@ public final class ObjectWriter {
         this.node = node;
         this.owner = owner;
         this.sequence = (long) epoch << 32;
+    }
+
+    /** For one of the attempts at a part, which have no order. */
+    public static ObjectWriter atRandom(Node node, long owner) {
+        ObjectWriter writer = new ObjectWriter(node, owner, 0);
+        writer.sequence = Ids.next(node.scheduler());
+        return writer;
     }
 
     public FileRef save(Address.Kind kind, FileRef inline) {

@@ -152,12 +152,14 @@ public final class Cleaner {
                         .toList());
     }
 
-    /** Adds the time that this cleaner saw pass since its own last round. The swap is also the round's barrier. */
+    /** Adds the time that this cleaner saw pass since the last round, be that its own or another's. The swap is also the round's barrier. */
     private boolean advanceHorizon() {
         Catalog catalog = node.catalog();
         catalog.sync();
         Versioned<Horizon> record = catalog.read(Horizon.FAMILY, "");
-        long passedMillis = record.generation() == horizonGeneration ? node.nowMillis() - horizonAtMillis : 0;
+        long passedMillis = record.generation() == horizonGeneration
+                ? node.nowMillis() - horizonAtMillis
+                : node.clock().millis() - Horizon.of(catalog).elapsedMillis();
         long revision = catalog.revision();
         Horizon next = Horizon.of(catalog).advance(passedMillis, revision, node.settings());
         horizonAtMillis = node.nowMillis();

@@ -11,6 +11,7 @@ import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Staging;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.task.Permits;
@@ -73,12 +74,11 @@ public final class Compactor {
         });
     }
 
-    /** Merges runs, listed oldest first, into one. */
-    public static Run merge(Node node, List<Run> runs, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
-        List<Layer> layers = Run.layers(runs);
+    /** Merges the layers of some runs into one run. */
+    public static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
+        long bytes = layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
         int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
-        int partitionBits =
-                Math.min(bits, Slice.bitsToSplit(Run.bytes(runs), node.sizes().runFileBytes()));
+        int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
         RunWriter output = new RunWriter(node, objects, hash, partitionBits);
         for (Slice partition : Slice.ALL.split(partitionBits)) {
             RunBuffer records = new RunBuffer();
@@ -103,7 +103,7 @@ public final class Compactor {
         long expiredBefore =
                 firstEdit < 0 ? Horizon.of(node.catalog()).outcomes().expiredBefore() : 0;
         Sieve sieve = (layers, slice) -> {
-            Set<Key> purged = needlessDeletions(table, layers, slice, purgeThrough);
+            Set<Key> purged = needlessDeletions(merge.table(), table, layers, slice, purgeThrough);
             return at -> at.version() >= expiredBefore
                     && !(at.version() <= purgeThrough
                             && (at.kind() == Layer.Kind.DELETES
@@ -111,7 +111,7 @@ public final class Compactor {
                                     : at.value().holdsNothing()));
         };
         try (Output output = new Output()) {
-            Run run = merge(node, merge.inputs(), table.hash(), output::objects, sieve);
+            Run run = merge(node, Run.layers(merge.inputs()), table.hash(), output::objects, sieve);
             if (firstEdit >= 0 && output.claim != null) {
                 Staging staging = new Staging(node, merge.table(), output.claim.guard());
                 staging.add(run.files());
@@ -135,7 +135,7 @@ public final class Compactor {
     }
 
     /** Old deletions of keys that no file has had since, which so have no notes. In the oldest run, they hide nothing. */
-    private Set<Key> needlessDeletions(Table table, List<Layer> layers, Slice slice, long through) {
+    private Set<Key> needlessDeletions(TableName name, Table table, List<Layer> layers, Slice slice, long through) {
         Set<Key> keys = new HashSet<>();
         List<Layer> deletes = layers.stream()
                 .filter(layer -> layer.kind() == Layer.Kind.DELETES)
@@ -155,8 +155,9 @@ public final class Compactor {
         keys.removeAll(node.layers()
                 .find(Run.layers(table.base().notes()), keys, Lane.BULK)
                 .keySet());
-        keys.removeAll(
-                node.layers().fileRows(table.base().file(), keys, Lane.BULK).keySet());
+        keys.removeAll(node.fileRows()
+                .find(FileRows.Source.of(name, table), keys, Lane.BULK)
+                .keySet());
         return keys;
     }
 

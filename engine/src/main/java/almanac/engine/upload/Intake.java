@@ -3,8 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.AlmanacException;
 import almanac.engine.Node;
 import almanac.engine.port.Body;
-import almanac.engine.port.RowSorter;
-import almanac.format.KeyHash;
+import almanac.engine.port.RowParser;
 import almanac.format.Schema;
 import java.util.List;
 import java.util.Optional;
@@ -12,28 +11,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One file on its way into the sorter. Nothing is read until it is asked for. */
+/** One file on its way into the parser. Nothing is read until it is asked for. */
 final class Intake implements AutoCloseable {
     private final Node node;
-    private final Supplier<CompletableFuture<RowSorter.Source>> opener;
-    private @Nullable CompletableFuture<RowSorter.Source> source;
-    private @Nullable CompletableFuture<RowSorter.Spill> spill;
+    private final Supplier<CompletableFuture<RowParser.Source>> opener;
+    private @Nullable CompletableFuture<RowParser.Source> source;
+    private RowParser.@Nullable Reading<?> reading;
     private @Nullable CompletableFuture<String> digest;
 
-    Intake(Node node, RowSorter sorter, Body body, RowSorter.Dialect dialect, int part) {
+    Intake(Node node, RowParser parser, Body body, RowParser.Dialect dialect, int part) {
         this.node = node;
-        this.opener = () -> sorter.open(body, dialect, part);
+        this.opener = () -> parser.open(body, dialect, part);
     }
 
     List<String> header() {
         return node.await(source()).header();
     }
 
-    /** The spill is closed with this intake. */
-    CompletableFuture<RowSorter.Spill> spill(Schema schema, KeyHash hash) {
-        spill = node.await(source()).spill(schema, hash);
-        digest = spill.thenApply(RowSorter.Spill::digest);
-        return spill;
+    <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
+        RowParser.Reading<T> rows = node.await(source()).read(schema, handlers);
+        reading = rows;
+        return rows;
     }
 
     /** Reads to the end. A file that can't be read as CSV has the empty digest, which no committed file has. */
@@ -58,22 +56,21 @@ final class Intake implements AutoCloseable {
     @Override
     public void close() {
         if (source != null) {
-            source.thenAccept(RowSorter.Source::close);
-        }
-        if (spill != null) {
-            spill.thenAccept(RowSorter.Spill::close);
-            spill = null;
+            source.thenAccept(RowParser.Source::close);
         }
     }
 
     private CompletableFuture<String> digesting() {
-        if (digest == null) {
-            digest = source().thenCompose(RowSorter.Source::skip);
+        if (digest == null && reading != null) {
+            reading.discardRest();
+            digest = reading.end().thenApply(RowParser.Totals::digest);
+        } else if (digest == null) {
+            digest = source().thenCompose(RowParser.Source::skip);
         }
         return digest;
     }
 
-    private CompletableFuture<RowSorter.Source> source() {
+    private CompletableFuture<RowParser.Source> source() {
         if (source == null) {
             source = opener.get();
         }

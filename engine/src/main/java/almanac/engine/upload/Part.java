@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Ids;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
@@ -8,8 +10,12 @@ import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.Encoding.Compression;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Scheduler;
 import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.StoredFiles;
 import almanac.format.Address;
+import almanac.format.FileRef;
+import almanac.format.Schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,25 +24,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The record of one saved part: its bytes as they were sent, in chunk objects numbered from {@code firstSequence}. */
-@JsonInclude(JsonInclude.Include.NON_NULL)
+/**
+ * The record of one saved part. One that 0.1.0 saved has not been {@code parsed}: it is the bytes as they were sent, in
+ * chunk objects numbered from {@code firstSequence}.
+ */
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record Part(
+        @Nullable Parsed parsed,
         long firstSequence,
-        List<Integer> chunkBytes,
-        boolean gzip,
-        @Nullable Boolean zstd,
-        @Nullable String charset) {
+        @Nullable List<Integer> chunkBytes,
+        boolean gzip) {
     public static final Family<Part> FAMILY = Family.of("part/", Part.class);
 
-    static Part of(long firstSequence, List<Integer> chunkBytes, Encoding encoding) {
-        Boolean zstd = encoding.compression() == Compression.ZSTD ? Boolean.TRUE : null;
-        return new Part(
-                firstSequence, chunkBytes, encoding.compression() == Compression.GZIP, zstd, encoding.charset());
+    /**
+     * @param schemaFile the columns in which its rows are. A long header is an object of its own
+     * @param schemaPrint their fingerprint
+     */
+    public record Parsed(FileRef schemaFile, long schemaPrint, Received received) {
+        Schema schema(Scheduler scheduler, StoredFiles files) {
+            return Schema.ofFile(scheduler.await(files.read(schemaFile, ObjectStore.Lane.BULK)));
+        }
+    }
+
+    static Part of(Parsed parsed) {
+        return new Part(parsed, 0, null, false);
+    }
+
+    long recordBytes() {
+        return parsed == null ? 0 : parsed.received().recordBytes();
     }
 
     Encoding encoding() {
-        Compression unlessGzip = zstd != null ? Compression.ZSTD : Compression.NONE;
-        return new Encoding(gzip ? Compression.GZIP : unlessGzip, charset);
+        return new Encoding(gzip ? Compression.GZIP : Compression.NONE, null);
     }
 
     static String name(long upload, int number) {
@@ -60,8 +79,9 @@ public record Part(
         return ObjectNames.of(new Address.Stored(Address.Kind.PART, upload, sequence));
     }
 
-    /** The part's bytes again, from the store. */
+    /** The bytes of a part that has not been parsed, from the store. */
     Body body(ObjectStore store, long upload) {
+        List<Integer> chunkBytes = requireNonNull(this.chunkBytes);
         AtomicInteger next = new AtomicInteger();
         return () -> {
             int chunk = next.getAndIncrement();

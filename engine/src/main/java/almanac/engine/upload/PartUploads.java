@@ -2,7 +2,9 @@ package almanac.engine.upload;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
+import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
@@ -16,16 +18,22 @@ import almanac.engine.commit.Request;
 import almanac.engine.commit.Writes;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
-import almanac.engine.port.RowSorter;
+import almanac.engine.port.RowParser;
+import almanac.engine.storage.ObjectWriter;
+import almanac.format.Address;
+import almanac.format.FileRef;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client's side of an upload in parts: opening it, saving parts, and asking for the commit. */
 public final class PartUploads {
     private static final int MAX_OPEN_PER_TABLE = 100;
+
+    private static final int INLINE_SCHEMA_BYTES = 512;
 
     private record Open(String kind, UploadOptions options) {}
 
@@ -38,16 +46,16 @@ public final class PartUploads {
     private final Node node;
     private final KeyedWrites keyed;
     private final UploadLog log;
-    private final RowSorter sorter;
-    private final Spills spills = new Spills();
+    private final RowParser parser;
+
     private final Resumer resumer;
 
-    public PartUploads(Node node, Writes writes, UploadLog log, RowSorter sorter) {
+    public PartUploads(Node node, Writes writes, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
         this.node = node;
         this.keyed = new KeyedWrites(node, writes::send);
         this.log = log;
-        this.sorter = sorter;
-        this.resumer = new Resumer(node, log, sorter, spills);
+        this.parser = parser;
+        this.resumer = new Resumer(node, log, parser, isDiskSound);
     }
 
     public void start() {
@@ -93,30 +101,27 @@ public final class PartUploads {
         Upload upload = record.get();
         Table current = checkedTable(record);
         log.checkRoom(table);
-        SavedBody saved = new SavedBody(node, body, id);
-        try (RowSorter.Source source =
-                node.await(sorter.open(saved, upload.options().dialectOfPart(encoding), number))) {
-            Schema schema = likelySchema(upload, current, source.header());
-            RowSorter.Spill rows = node.await(source.spill(schema, current.hash()));
-            try {
-                Part part = saved.finish(encoding);
-                Outcome mine = new Outcome.PartSaved(part.firstSequence(), rows.rows(), body.sum());
-                Outcome outcome = keyed.once(table, request, transaction -> {
-                    transaction
-                            .require(openRecord(table, id).unchanged())
-                            .replace(node.catalog().read(Part.FAMILY, Part.name(id, number)), part);
-                    return mine;
-                });
-                if (outcome.equals(mine)) {
-                    spills.put(id, number, new Spills.Spilled(part.firstSequence(), source.header(), schema, rows));
-                } else {
-                    rows.close();
-                }
-                return outcome;
-            } catch (RuntimeException e) {
-                rows.close();
-                throw e;
+        ObjectWriter objects = ObjectWriter.atRandom(node, id);
+        try (Intake intake = new Intake(node, parser, body, upload.options().dialectOfPart(encoding), number)) {
+            Schema schema = likelySchema(upload, current, intake.header(), number);
+            Arrivals arrivals = log.arrivals(record);
+            Received received = log.receiver(record, objects)
+                    .receive(intake, schema, arrivals.bytesBeside(number), () -> checkedTable(openRecord(table, id)));
+            FileRef columns = schema.toFile();
+            FileRef stored =
+                    columns.length() <= INLINE_SCHEMA_BYTES ? columns : objects.save(Address.Kind.PART, columns);
+            Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
+            Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), body.sum());
+            Outcome outcome = keyed.once(table, request, transaction -> {
+                transaction
+                        .require(openRecord(table, id).unchanged())
+                        .replace(node.catalog().read(Part.FAMILY, Part.name(id, number)), part);
+                return mine;
+            });
+            if (outcome.equals(mine)) {
+                arrivals.note(number, received.recordBytes());
             }
+            return outcome;
         }
     }
 
@@ -196,10 +201,12 @@ public final class PartUploads {
         return log.end(table, id).orThrow();
     }
 
-    /** The final order of a new table's columns is that of part 1. A part that guessed otherwise is read again. */
-    private Schema likelySchema(Upload upload, Table current, List<String> header) {
-        Spills.Spilled first = spills.peek(upload.id(), 1);
-        return upload.schemaFor(current, first != null && first.schema().hasColumns(header) ? first.header() : header);
+    /** The final order of a new table's columns is that of part 1. A part that guessed otherwise is written again. */
+    private Schema likelySchema(Upload upload, Table current, List<String> header, int number) {
+        Part first = number == 1 ? null : node.catalog().get(Part.FAMILY, Part.name(upload.id(), 1));
+        Schema known =
+                first == null || first.parsed() == null ? null : first.parsed().schema(node.scheduler(), node.files());
+        return upload.schemaFor(current, known != null && known.hasColumns(header) ? known.columns() : header);
     }
 
     /** Ends the upload as soon as it is known to be refused. */

@@ -1,7 +1,5 @@
 package almanac.engine.upload;
 
-import static java.util.Objects.requireNonNull;
-
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
@@ -12,28 +10,23 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Members;
 import almanac.engine.commit.Outcome;
-import almanac.engine.port.Body;
 import almanac.engine.port.MissingObjectException;
-import almanac.engine.port.RowSorter;
-import almanac.engine.rewrite.Replacement;
+import almanac.engine.port.RowParser;
 import almanac.engine.task.Tasks;
-import almanac.format.Schema;
-import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sees uploads in parts from their accepted commit to their end, taking over from any builder that fails. The record
  * counts the attempts, since an upload may itself be what kills its builders.
  */
 final class Resumer {
-    private static final int PARTS_AT_ONCE = 4;
+
     private static final int MAX_ATTEMPTS = 4;
 
     /** After so many lost attempts an upload is a suspect. Those run one at a time, so that none is blamed for another. */
@@ -43,8 +36,8 @@ final class Resumer {
 
     private final Node node;
     private final UploadLog log;
-    private final RowSorter sorter;
-    private final Spills spills;
+    private final RowParser parser;
+    private final BooleanSupplier isDiskSound;
     private final Builders builders;
     private final Set<Long> active = new HashSet<>();
     private final Set<Long> activeSuspects = new HashSet<>();
@@ -55,11 +48,11 @@ final class Resumer {
     /** For each upload, the attempt whose builder said that it was stopping, and so didn't die of it. */
     private final Map<Long, Long> excusedAttempts = new HashMap<>();
 
-    Resumer(Node node, UploadLog log, RowSorter sorter, Spills spills) {
+    Resumer(Node node, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
         this.node = node;
         this.log = log;
-        this.sorter = sorter;
-        this.spills = spills;
+        this.parser = parser;
+        this.isDiskSound = isDiskSound;
         this.builders = new Builders(node.members(), node.catalog());
     }
 
@@ -67,7 +60,7 @@ final class Resumer {
         Tasks.repeat(node.scheduler(), "resume uploads", 500, this::resumeWhatIsDue);
         Tasks.repeat(node.scheduler(), "mark builder", 250, () -> {
             if (node.catalog().isFollowing()) {
-                builders.mark(node.id(), sorter.isSound());
+                builders.mark(node.id(), isDiskSound.getAsBoolean());
             }
         });
     }
@@ -76,7 +69,7 @@ final class Resumer {
         if (!node.catalog().isFollowing()) {
             return;
         }
-        spills.dropUnless(id -> Upload.isRecorded(node.catalog(), id));
+        log.forgetEndedArrivals();
         ownAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
         excusedAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
         for (Versioned<Upload> record : node.catalog().list(Upload.FAMILY, "")) {
@@ -152,10 +145,9 @@ final class Resumer {
 
     private Outcome finish(UploadWorkflow workflow) {
         try {
-            Replacement built = workflow.upload().progress().saved();
-            return workflow.stageAndCommit(built != null ? built : build(workflow), List.of());
+            return workflow.stageAndCommit(new SavedParts(node, parser, workflow).build(), List.of());
         } catch (AlmanacException e) {
-            if (!e.code().isRefusal() && !sorter.isSound()) {
+            if (!e.code().isRefusal() && !isDiskSound.getAsBoolean()) {
                 return passOn(workflow, e);
             }
             if (!e.code().isRefusal() && e.code() != ErrorCode.STORAGE_FULL && e.code() != ErrorCode.TABLE_DAMAGED) {
@@ -196,76 +188,5 @@ final class Resumer {
             node.catalog().swap(new Transaction().replace(record, upload.at(passed)));
         }
         throw failure;
-    }
-
-    private Replacement build(UploadWorkflow workflow) {
-        Upload upload = workflow.upload();
-        Map<Integer, Spills.Spilled> spilled = spills.take(upload.id());
-        try {
-            Table table = workflow.checkedTable();
-            Map<Integer, Versioned<Part>> parts = Part.all(node.catalog(), upload.id());
-            int count = upload.progress().parts();
-            IntFunction<Part> part = number -> {
-                Versioned<Part> saved = parts.get(number);
-                if (saved == null) {
-                    throw UploadWorkflow.overtaken();
-                }
-                return saved.get();
-            };
-            Schema schema = spill(upload, table, 1, part.apply(1), spilled, header -> upload.schemaFor(table, header));
-            Tasks.forEach(node.scheduler(), count - 1, PARTS_AT_ONCE, index -> {
-                int number = index + 2;
-                spill(
-                        upload,
-                        table,
-                        number,
-                        part.apply(number),
-                        spilled,
-                        header -> requireSame(schema, header, number));
-            });
-            List<RowSorter.Spill> rows = new ArrayList<>();
-            for (int number = 1; number <= count; number++) {
-                rows.add(requireNonNull(spilled.get(number)).rows());
-            }
-            return workflow.build(sorter, schema, rows);
-        } finally {
-            spilled.values().forEach(spill -> spill.rows().close());
-        }
-    }
-
-    /** Sorts a part from its saved bytes, unless that very attempt is at hand in the right order of columns. */
-    private Schema spill(
-            Upload upload,
-            Table table,
-            int number,
-            Part part,
-            Map<Integer, Spills.Spilled> spilled,
-            Function<List<String>, Schema> schemaOf) {
-        Spills.Spilled atHand = spilled.get(number);
-        if (atHand != null) {
-            if (atHand.attempt() == part.firstSequence() && atHand.schema().equals(schemaOf.apply(atHand.header()))) {
-                return atHand.schema();
-            }
-            spilled.remove(number);
-            atHand.rows().close();
-        }
-        Body body = part.body(node.store(), upload.id());
-        try (RowSorter.Source source =
-                node.await(sorter.open(body, upload.options().dialectOfPart(part.encoding()), number))) {
-            Schema schema = schemaOf.apply(source.header());
-            RowSorter.Spill rows = node.await(source.spill(schema, table.hash()));
-            spilled.put(number, Spills.Spilled.of(number, part.firstSequence(), source.header(), schema, rows));
-            return schema;
-        }
-    }
-
-    private static Schema requireSame(Schema schema, List<String> header, int part) {
-        if (!schema.hasColumns(header)) {
-            throw ErrorCode.SCHEMA_MISMATCH
-                    .because("Part " + part + " has the columns " + Problem.quote(header) + ", but part 1 has "
-                            + Problem.quote(schema.columns()) + ". Give every part the same header.")
-                    .with("part", part);
-        }
-        return schema;
     }
 }

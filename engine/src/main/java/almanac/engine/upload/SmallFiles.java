@@ -5,13 +5,15 @@ import almanac.engine.Node;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.MissingObjectException;
-import almanac.engine.port.RowSorter;
+import almanac.engine.port.RowParser;
 import almanac.engine.rewrite.Replacement;
 import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
+import almanac.format.RowFile;
 import almanac.format.Schema;
 import almanac.format.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +25,12 @@ final class SmallFiles {
 
     private final Node node;
     private final UploadLog log;
-    private final RowSorter sorter;
+    private final RowParser parser;
 
-    SmallFiles(Node node, UploadLog log, RowSorter sorter) {
+    SmallFiles(Node node, UploadLog log, RowParser parser) {
         this.node = node;
         this.log = log;
-        this.sorter = sorter;
+        this.parser = parser;
     }
 
     @Nullable
@@ -41,7 +43,7 @@ final class SmallFiles {
             return null;
         }
         try (Intake intake =
-                new Intake(node, sorter, node.await(whole), draft.options().dialectOfFile(encoding), 1)) {
+                new Intake(node, parser, node.await(whole), draft.options().dialectOfFile(encoding), 1)) {
             return build(draft, intake);
         } catch (AlmanacException | MissingObjectException _) {
             return null;
@@ -53,16 +55,21 @@ final class SmallFiles {
         List<String> header = intake.header();
         Table table = node.table(draft.table());
         Schema schema = draft.schemaFor(table, header);
-        RowSorter.Spill spill = node.await(intake.spill(schema, table.hash()));
-        RowSorter.Sort sort = sorter.sort(List.of(spill), draft.options().duplicates());
-        if (spill.rows() == 0 || sort.partitionBits() > 0) {
+        RowParser.Reading<RowFile.Frames> reading = intake.read(schema, Receiver.Packing::new);
+        List<RowFile.Frames> frames = new ArrayList<>();
+        for (var next = node.await(reading.next()); next.isPresent(); next = node.await(reading.next())) {
+            frames.add(next.get().value());
+        }
+        FileRef rows = RowFile.seal(frames);
+        if (rows.rows() == 0 || rows.recordBytes() > node.sizes().keyedBytes()) {
             return null;
         }
-        FileRef file = FileRef.inlineKeyed(node.await(sort.file(0)));
+        RowParser.Totals totals = node.await(reading.end());
+        FileRef file = new FileBuilder(node, draft, table.snapshot().seed()).sort(List.of(rows));
         Replacement built = Replacement.of(
-                schema, draft.renames(table), new FileLayer(new FileSet(List.of(file)), !spill.endsInsideLine()));
+                schema, draft.renames(table), FileLayer.keyed(new FileSet(List.of(file)), !totals.endsInsideLine()));
         return file.length() > roomBytes
                 ? null
-                : new SmallFile(header, table.snapshot().seed(), built, spill.digest());
+                : new SmallFile(header, table.snapshot().seed(), built, totals.digest());
     }
 }

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The record of an upload or a restore that hasn't ended. It is also the claim on the upload's objects. Its end deletes
@@ -68,31 +67,26 @@ public record Upload(
     }
 
     /**
-     * The workflow's checkpoint.
+     * How far the workflow is. The parts' row files are its checkpoints.
      *
      * @param epoch rises each time that a builder takes the upload on
      * @param parts how many the client committed
-     * @param saved the saved data files, from {@code STAGING} on
+     *
      * @param attempts an id for each process that has taken it on, and another after each failure of its own
      */
-    public record Progress(
-            State state,
-            String builder,
-            int epoch,
-            int parts,
-            @Nullable Replacement saved,
-            List<Long> attempts) {
+    public record Progress(State state, String builder, int epoch, int parts, List<Long> attempts) {
+
         /** A record of release 0.1.0 has no attempts. */
         public Progress {
             attempts = Objects.requireNonNullElse(attempts, List.of());
         }
 
         static Progress first(State state, String builder, int parts) {
-            return new Progress(state, builder, 0, parts, null, List.of());
+            return new Progress(state, builder, 0, parts, List.of());
         }
 
         Progress passedTo(String next, List<Long> attemptsNow) {
-            return new Progress(state, next, epoch + 1, parts, saved, attemptsNow);
+            return new Progress(state, next, epoch + 1, parts, attemptsNow);
         }
     }
 

@@ -17,6 +17,9 @@ import almanac.engine.history.History;
 import almanac.engine.history.Scans;
 import almanac.engine.quota.Quotas;
 import almanac.engine.quota.Shares;
+import almanac.engine.serve.Staging;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.ObjectWriter;
 import almanac.format.Fate;
 import almanac.format.KeyHash;
 import almanac.format.MergeCursor;
@@ -41,15 +44,18 @@ public final class UploadLog {
     private final UploadWrites writes;
     private final Quotas quotas;
     private final Barriers barriers;
+    private final Workshop workshop;
+    private final Map<Long, Arrivals> arrivals = new HashMap<>();
     /** Files and parts on their way in, and uploads being built. */
     private final Shares slots = new Shares(MAX_RUNNING);
 
     private final Map<Long, UploadWorkflow> running = new HashMap<>();
 
-    public UploadLog(Node node, Writes writes, Quotas quotas) {
+    public UploadLog(Node node, Writes writes, Quotas quotas, LocalTables local) {
         this.node = node;
         this.writes = new UploadWrites(node, writes);
         this.quotas = quotas;
+        this.workshop = Workshop.of(node, this.writes, quotas, local);
         this.barriers = new Barriers(node);
     }
 
@@ -167,13 +173,38 @@ public final class UploadLog {
     }
 
     <T> T run(Versioned<Upload> record, Function<UploadWorkflow, T> attempt) {
-        UploadWorkflow workflow = new UploadWorkflow(node, writes, quotas, record);
+        UploadWorkflow workflow = new UploadWorkflow(node, workshop, record, staging(record));
         running.put(record.get().id(), workflow);
         try {
             return attempt.apply(workflow);
         } finally {
             running.remove(record.get().id(), workflow);
         }
+    }
+
+    /** For the parts of an upload. */
+    Receiver receiver(Versioned<Upload> record, ObjectWriter objects) {
+        return new Receiver(node, workshop, record.get(), objects, arrivals(record).staging);
+    }
+
+    Arrivals arrivals(Versioned<Upload> record) {
+        return arrivals.computeIfAbsent(
+                record.get().id(), id -> new Arrivals(newStaging(record), Part.all(node.catalog(), id)));
+    }
+
+    void forgetEndedArrivals() {
+        arrivals.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
+    }
+
+    /** The first attempt at a commit carries on with what the parts have staged. */
+    private Staging staging(Versioned<Upload> record) {
+        Arrivals known = arrivals.remove(record.get().id());
+        return known != null ? known.staging : newStaging(record);
+    }
+
+    private Staging newStaging(Versioned<Upload> record) {
+        TableName table = record.get().table();
+        return new Staging(node, table, record.unchanged());
     }
 
     private static AlmanacException notFound() {

@@ -3,7 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.catalog.Placement;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
-import almanac.engine.port.RowSorter;
+import almanac.engine.port.RowParser;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ public record UploadOptions(
         @Nullable Boolean overwriteEdits,
         boolean dryRun,
         boolean create,
-        RowSorter.Duplicates duplicates,
+        Duplicates duplicates,
         boolean allowEmpty,
         boolean allowSchemaChange,
         @Nullable String delimiter,
@@ -32,7 +32,7 @@ public record UploadOptions(
     /** Those of a restore, which brings its own columns and takes no account of earlier edits. */
     public static UploadOptions ofRestore(@Nullable Long base, @Nullable Boolean refuse) {
         return new UploadOptions(
-                null, base, refuse, true, false, true, RowSorter.Duplicates.REFUSE, true, true, null, null, null, null);
+                null, base, refuse, true, false, true, Duplicates.REFUSE, true, true, null, null, null, null);
     }
 
     boolean refuses() {
@@ -47,16 +47,16 @@ public record UploadOptions(
         return rule == null ? RuleOptions.UNSTATED : rule;
     }
 
-    RowSorter.Dialect dialectOfFile(Encoding sent) {
+    RowParser.Dialect dialectOfFile(Encoding sent) {
         return dialect(sent, !allowEmpty);
     }
 
-    RowSorter.Dialect dialectOfPart(Encoding sent) {
+    RowParser.Dialect dialectOfPart(Encoding sent) {
         return dialect(sent, false);
     }
 
-    private RowSorter.Dialect dialect(Encoding sent, boolean needsRows) {
-        return new RowSorter.Dialect(
+    private RowParser.Dialect dialect(Encoding sent, boolean needsRows) {
+        return new RowParser.Dialect(
                 charset == null ? sent : new Encoding(sent.compression(), charset),
                 delimiter,
                 layout == null ? CsvLayout.UNSTATED : layout,

@@ -2,24 +2,19 @@ package almanac.engine.upload;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
-import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
-import almanac.engine.port.RowSorter;
-import almanac.engine.quota.Quotas;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Rebaser;
 import almanac.engine.rewrite.Replacement;
 import almanac.engine.serve.Staging;
 import almanac.engine.storage.ObjectWriter;
-import almanac.engine.task.Tasks;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
 import almanac.format.FileLayer;
@@ -28,6 +23,7 @@ import almanac.format.FileSet;
 import almanac.format.KeyHash;
 import almanac.format.Layer;
 import almanac.format.Rename;
+import almanac.format.RowSet;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -36,13 +32,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One builder's attempt at an upload whose rows have all arrived. What happens to an upload:
+ * One builder's attempt at an upload. What happens to an upload:
  *
  * <ol>
- *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, and its rows are sorted as they arrive.
- *   <li><b>Build</b>: the rows become data files, each saved and then fetched by the copies, while edits flow on.
- *
- *   <li><b>Stage</b>: the table's edits are rebased, then those that came meanwhile, and the copies finish fetching.
+ *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, before the file is read.
+ *   <li><b>Receive</b> ({@link Receiver}): the rows are packed into row files as they arrive. Each is saved and then
+ *       fetched by the copies, while edits flow on.
+ *   <li><b>Build</b> ({@link FileBuilder}): the copies index the row files. A small table is sorted instead.
+ *   <li><b>Rebase</b>: the table's edits are rebased, then those that came meanwhile, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
  *
@@ -56,26 +53,23 @@ final class UploadWorkflow {
     private static final long QUICK_ROUND_MILLIS = 50;
 
     private final Node node;
-    private final UploadWrites writes;
-    private final Quotas quotas;
+    private final Workshop workshop;
     private final ObjectWriter objects;
     private final Staging staging;
-    private Upload upload;
-    private PointerStore.Condition guard;
+    private final Upload upload;
+    private final PointerStore.Condition guard;
     private @Nullable String digest;
 
     private int files;
     private int filesDone;
-    private long roomBytes;
 
-    UploadWorkflow(Node node, UploadWrites writes, Quotas quotas, Versioned<Upload> record) {
+    UploadWorkflow(Node node, Workshop workshop, Versioned<Upload> record, Staging staging) {
         this.node = node;
-        this.writes = writes;
-        this.quotas = quotas;
+        this.workshop = workshop;
         this.upload = record.get();
         this.guard = record.unchanged();
         this.objects = new ObjectWriter(node, upload.id(), upload.progress().epoch());
-        this.staging = new Staging(node, upload.table(), guard);
+        this.staging = staging;
     }
 
     Upload upload() {
@@ -101,40 +95,73 @@ final class UploadWorkflow {
         return table;
     }
 
-    Replacement build(RowSorter sorter, Schema schema, List<RowSorter.Spill> spills) {
-        checkSize(spills);
-        roomBytes = quotas.roomFor(upload.table());
-        RowSorter.Sort sort = sorter.sort(spills, upload.options().duplicates());
-        files = 1 << sort.partitionBits();
-        FileRef[] saved = new FileRef[files];
-        Tasks.forEach(
-                node.scheduler(), files, sort.parallelism(), partition -> saved[partition] = save(sort, partition));
-        FileLayer file =
-                new FileLayer(new FileSet(List.of(saved)), spills.stream().noneMatch(RowSorter.Spill::endsInsideLine));
-        Replacement built = Replacement.of(schema, upload.renames(checkedTable()), file);
-        if (upload.resumable() && file.files().getFirst().address() instanceof Address.Stored) {
-            checkpoint(built);
+    Received receive(Intake intake, Schema schema) {
+        return new Receiver(node, workshop, upload, objects, staging).receive(intake, schema, 0, this::checkedTable);
+    }
+
+    RowFileWriter writer() {
+        return new Receiver(node, workshop, upload, objects, staging).writer();
+    }
+
+    /** The parts are in order. */
+    Replacement build(Schema schema, List<Received> parts) {
+        checkSize(parts);
+        RowSet set =
+                new RowSet(parts.stream().flatMap(part -> part.files().stream()).toList());
+        files = Math.max(1, set.files().size());
+        long seed = checkedTable().snapshot().seed();
+        FileBuilder builder = new FileBuilder(node, upload, seed);
+        boolean endsWithLineBreak =
+                parts.stream().noneMatch(part -> part.totals().endsInsideLine());
+        FileLayer file;
+        try {
+            if (set.recordBytes() <= node.sizes().keyedBytes()) {
+                file = FileLayer.keyed(new FileSet(List.of(sortAndSave(builder, set))), endsWithLineBreak);
+            } else {
+                checkRoom(set.bytes());
+                index(set, seed, true);
+                file = builder.indexed(set, endsWithLineBreak, objects);
+            }
+        } catch (AlmanacException e) {
+            throw e.code() == ErrorCode.DUPLICATE_KEY ? DuplicateLines.locate(node, e, parts) : e;
         }
-        // The caller now frees the rows, which can stall a virtual machine's network for many seconds.
-        staging.awaitPassingOn();
-        return built;
+        filesDone = files;
+        return Replacement.of(schema, upload.renames(checkedTable()), file);
+    }
+
+    /** Nothing of a dry run goes to the copies, so this node opens its files itself when it needs them. */
+    private void index(RowSet set, long seed, boolean areFilesNew) {
+        if (!upload.options().dryRun()) {
+            staging.index(set, seed, areFilesNew);
+        }
     }
 
     /** Takes on another version's rows. Its data files are shared; what lies in packs and runs is copied. */
     Replacement borrow(Table source, List<Rename> renames) {
-        FileLayer data = source.base()
-                .file()
-                .map(file -> file.address() instanceof Address.Packed
-                        ? file.at(new Address.Inline(node.await(node.files().readOnce(file, ObjectStore.Lane.BULK))))
-                        : file);
-        List<Run> carried = copy(source.snapshot().edits(), source.hash());
+        FileLayer own = source.base().file();
+        FileLayer file = own.withDifferences(List.of())
+                .map(data -> data.address() instanceof Address.Packed
+                        ? data.at(new Address.Inline(node.await(node.files().readOnce(data, ObjectStore.Lane.BULK))))
+                        : data)
+                .withDifferences(copy(FileLayer.layersOf(own.differences()), source.hash()));
+        if (!file.rowSet().isEmpty()) {
+            index(
+                    file.rowSet(),
+                    source.snapshot().seed(),
+                    !file.rowSet().equals(checkedTable().base().file().rowSet()));
+        }
+        List<Run> carried = copy(Run.layers(source.snapshot().edits()), source.hash());
         carried.forEach(run -> staging.add(run.files()));
         return new Replacement(
-                source.schema(), renames, data, carried, copy(source.base().notes(), source.hash()));
+                source.schema(),
+                renames,
+                file,
+                carried,
+                copy(Run.layers(source.base().notes()), source.hash()));
     }
 
-    private List<Run> copy(List<Run> runs, KeyHash hash) {
-        Run merged = Compactor.merge(node, runs, hash, () -> objects, (_, _) -> _ -> true);
+    private List<Run> copy(List<Layer> layers, KeyHash hash) {
+        Run merged = Compactor.merge(node, layers, hash, () -> objects, (_, _) -> _ -> true);
         return merged.isEmpty() ? List.of() : List.of(merged);
     }
 
@@ -145,14 +172,15 @@ final class UploadWorkflow {
         Rebased rebased =
                 rebaser.advance(table, Rebased.nothing(upload.terms(node.clock().millis())));
         if (upload.options().dryRun()) {
-            List<Layer> after = Table.layers(rebased.editsOver(table, replacement), replacement.file());
             Table before = table;
-            Preview preview =
-                    node.damage().explaining(upload.table(), () -> Preview.compare(node, before, replacement, after));
+            List<Run> edits = rebased.editsOver(table, replacement);
+            Preview preview = node.damage()
+                    .explaining(
+                            upload.table(), () -> Comparison.of(node, workshop.local(), before, replacement, edits));
             UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
             return close(result.end(Upload.State.ABORTED, rebased, digest));
         }
-        staging.add(replacement.file().files());
+        replacement.file().layers().forEach(layer -> staging.add(layer.files().files()));
         for (int round = 1; round < MAX_ROUNDS; round++) {
             rebased.edits().forEach(run -> staging.add(run.files()));
             staging.await();
@@ -166,7 +194,8 @@ final class UploadWorkflow {
         }
         List<PointerStore.Condition> guards =
                 Stream.concat(Stream.of(guard), pins.stream()).toList();
-        return writes.send(upload.table(), new Operation.CommitUpload(upload, guards, replacement, rebased, digest));
+        return workshop.writes()
+                .send(upload.table(), new Operation.CommitUpload(upload, guards, replacement, rebased, digest));
     }
 
     /** Ends the upload because of a problem, unless it has ended otherwise. */
@@ -177,46 +206,29 @@ final class UploadWorkflow {
     }
 
     private Outcome close(Outcome.Ended end) {
-        return writes.send(upload.table(), new Operation.CloseUpload(upload, guard, end));
+        return workshop.writes().send(upload.table(), new Operation.CloseUpload(upload, guard, end));
     }
 
-    private FileRef save(RowSorter.Sort sort, int partition) {
-        checkedTable();
-        FileRef file = FileRef.inlineKeyed(node.await(sort.file(partition)));
-        roomBytes -= file.length();
-        if (roomBytes < 0) {
-            throw quotas.noRoom(upload.table());
+    private FileRef sortAndSave(FileBuilder builder, RowSet set) {
+        boolean isTiny = set.recordBytes() <= node.sizes().sliceBytes();
+        FileRef file = isTiny ? builder.sort(set.files()) : workshop.sorts().with(() -> builder.sort(set.files()));
+        checkRoom(file.length());
+        return file.length() <= node.sizes().inlineBytes() ? file : objects.save(Address.Kind.BASE, file);
+    }
+
+    private void checkRoom(long bytes) {
+        if (bytes > workshop.quotas().roomFor(upload.table())) {
+            throw workshop.quotas().noRoom(upload.table());
         }
-        boolean fitsPack = files == 1 && node.sizes().inlineBytes() >= file.length();
-        FileRef saved = fitsPack ? file : objects.save(Address.Kind.BASE, file);
-        staging.add(List.of(saved));
-        filesDone++;
-        return saved;
     }
 
-    private void checkSize(List<RowSorter.Spill> spills) {
-        long rows = spills.stream().mapToLong(RowSorter.Spill::rows).sum();
+    private void checkSize(List<Received> parts) {
+        long rows = parts.stream().mapToLong(Received::rows).sum();
         Limits.checkUpload(
-                rows, spills.stream().mapToLong(RowSorter.Spill::bytes).sum());
+                rows, parts.stream().mapToLong(part -> part.totals().bytes()).sum());
         if (rows == 0 && !upload.options().allowEmpty()) {
             throw ErrorCode.EMPTY_UPLOAD.because("The file has no rows. To empty the table, add allow_empty=true.");
         }
-    }
-
-    private void checkpoint(Replacement built) {
-        Upload.Progress was = upload.progress();
-        Upload next = upload.at(new Upload.Progress(
-                Upload.State.STAGING, was.builder(), was.epoch(), was.parts(), built, was.attempts()));
-        String name = Ids.text(upload.id());
-        node.catalog()
-                .swap(new Transaction()
-                        .replace(new Versioned<>(Upload.FAMILY, name, guard.generation(), upload), next));
-        Versioned<Upload> record = node.catalog().read(Upload.FAMILY, name);
-        if (record.value() == null || !record.get().progress().equals(next.progress())) {
-            throw overtaken();
-        }
-        upload = next;
-        guard = record.unchanged();
     }
 
     static AlmanacException overtaken() {

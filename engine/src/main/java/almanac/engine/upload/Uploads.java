@@ -18,7 +18,7 @@ import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.MissingObjectException;
-import almanac.engine.port.RowSorter;
+import almanac.engine.port.RowParser;
 import almanac.engine.rewrite.Replacement;
 import almanac.format.Base;
 import almanac.format.FileLayer;
@@ -26,7 +26,6 @@ import almanac.format.Rename;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Uploads and restores that begin and end within one request. */
 public final class Uploads {
-    private static final long CHECK_MILLIS = 250;
+
     /** A refusal waits this long for the rest of the file, so that it can tell a retry from another request. */
     private static final long DIGEST_MILLIS = 2000;
 
@@ -47,21 +46,21 @@ public final class Uploads {
     private final Node node;
     private final UploadLog log;
     private final History history;
-    private final RowSorter sorter;
+    private final RowParser parser;
     private final SmallFiles smallFiles;
 
-    public Uploads(Node node, UploadLog log, History history, RowSorter sorter) {
+    public Uploads(Node node, UploadLog log, History history, RowParser parser) {
         this.node = node;
         this.log = log;
         this.history = history;
-        this.sorter = sorter;
-        this.smallFiles = new SmallFiles(node, log, sorter);
+        this.parser = parser;
+        this.smallFiles = new SmallFiles(node, log, parser);
     }
 
     public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding) {
         Request request = Request.of(caller, new Replace("replace", options));
         Upload draft = log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
-        try (Intake intake = new Intake(node, sorter, body, options.dialectOfFile(encoding), 1)) {
+        try (Intake intake = new Intake(node, parser, body, options.dialectOfFile(encoding), 1)) {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             Outcome.Ended end = attempt(draft, small, workflow -> {
                 try {
@@ -146,14 +145,9 @@ public final class Uploads {
         List<String> header = intake.header();
         Table table = workflow.checkedTable();
         Schema schema = upload.schemaFor(table, header);
-        CompletableFuture<RowSorter.Spill> spilling = intake.spill(schema, table.hash());
-        while (!node.scheduler().awaitDone(spilling, CHECK_MILLIS)) {
-            workflow.checkedTable();
-        }
-        RowSorter.Spill spill = node.await(spilling);
-        workflow.setDigest(spill.digest());
-        Replacement built = workflow.build(sorter, schema, List.of(spill));
-        intake.close();
+        Received file = workflow.receive(intake, schema);
+        workflow.setDigest(file.totals().digest());
+        Replacement built = workflow.build(schema, List.of(file));
         return workflow.stageAndCommit(built, List.of());
     }
 

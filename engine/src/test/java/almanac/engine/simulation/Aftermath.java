@@ -15,6 +15,7 @@ import almanac.format.Address;
 import almanac.format.Keys;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -68,7 +69,7 @@ final class Aftermath {
                 () -> pointers.names(Sweep.FAMILY).stream()
                         .filter(sweeps::contains)
                         .toList());
-        becomesEmpty(15_000, "local files and spills", this::leftoversOnNodes);
+        becomesEmpty(15_000, "local files", this::leftoversOnNodes);
         becomesEmpty(5000, "copies that are behind or stale", this::laggingCopies);
     }
 
@@ -141,8 +142,15 @@ final class Aftermath {
 
     private List<String> leftoversOnNodes() {
         List<String> left = new ArrayList<>();
-        for (Machine machine : cluster.with(Role.SERVE)) {
+        for (Machine machine : cluster.machines) {
             Set<String> files = new TreeSet<>(machine.files.keySet());
+            auditor.current().stream()
+                    .filter(saved -> holds(machine, saved))
+                    .map(saved -> "index/"
+                            + HexFormat.of()
+                                    .toHexDigits(
+                                            saved.table().base().file().rowSet().id()))
+                    .forEach(index -> files.removeIf(name -> name.startsWith(index)));
             auditor.current().stream()
                     .filter(saved -> holds(machine, saved))
                     .flatMap(saved -> saved.files().stream())
@@ -154,8 +162,8 @@ final class Aftermath {
             files.forEach(name -> left.add(name + " on " + machine.id));
         }
         cluster.with(Role.BUILD).stream()
-                .filter(machine -> machine.sorter.openSpills() > 0)
-                .forEach(machine -> left.add("spills on " + machine.id));
+                .filter(machine -> machine.parser.openSources() > 0)
+                .forEach(machine -> left.add("open files on " + machine.id));
         return left;
     }
 

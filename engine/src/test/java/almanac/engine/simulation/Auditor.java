@@ -26,6 +26,7 @@ import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.KeyedFile;
 import almanac.format.Layer;
+import almanac.format.RowFile;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
@@ -329,6 +330,14 @@ final class Auditor {
     private Map<String, Map<String, String>> rowsOf(Table table) {
         Map<String, Map<String, String>> rows = new TreeMap<>();
         Map<String, byte[]> fileRows = new TreeMap<>();
+        for (FileRef file : table.base().file().rowSet().files()) {
+            RowFile.read(file, cluster.objects.read(file), at -> {
+                while (at.next()) {
+                    fileRows.put(new String(at.key(), UTF_8), at.value());
+                }
+            });
+        }
+        fileRows.forEach((key, cells) -> rows.put(key, Model.row(table.schema(), Cells.decode(cells))));
         for (Layer layer : table.layers().reversed()) {
             for (FileRef file : layer.files().files()) {
                 byte[] bytes = cluster.objects.read(file);

@@ -59,8 +59,8 @@ class CleaningTest {
             scene.front.crash();
             puts.release();
             scene.front.start();
-            scene.cluster.within(
-                    10_000, "the upload is resumed", () -> scene.ledger.now().version() == 1);
+            scene.outside.sleep(1000);
+            upload.finish();
 
             scene.outside.sleep(3 * scene.cluster.settings.cleaningMillis());
             assertThat(scene.cluster.objects.names("base/")).isNotEmpty().doesNotContainAnyElementsOf(abandoned);

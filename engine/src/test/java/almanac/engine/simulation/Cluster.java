@@ -23,7 +23,7 @@ final class Cluster {
 
     final World world;
     final Settings settings;
-    final int rowsPerFile;
+    final int rowsPerChunk;
     final Network network;
     final FakePointers pointers;
     final FakeObjects objects;
@@ -33,11 +33,11 @@ final class Cluster {
     FakeStoreNodes storeNodes;
 
     /** Returns once all nodes are ready. */
-    Cluster(Life outside, Settings settings, int rowsPerFile) {
+    Cluster(Life outside, Settings settings, int rowsPerChunk) {
         this.outside = outside;
         this.world = outside.world;
         this.settings = settings;
-        this.rowsPerFile = rowsPerFile;
+        this.rowsPerChunk = rowsPerChunk;
         network = new Network(world);
         pointers = new FakePointers(world, network);
         objects = new FakeObjects(world, network);

@@ -159,7 +159,7 @@ class CommitsTest {
     void acceptedUploadEndsThoughItsBuilderCrashes() {
         Scene.large(scene -> {
             Scene.OpenUpload upload = scene.open("", file(40, "1"));
-            Network.Hold saves = scene.network.holdRequests(starting("put base/"));
+            Network.Hold saves = scene.network.holdRequests(starting("Index-rows"));
             scene.outside.spawn(upload::finish);
             scene.cluster.within(1000, "the build has begun", () -> saves.count() > 0);
             scene.front.crash();

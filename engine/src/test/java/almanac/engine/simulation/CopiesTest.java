@@ -16,7 +16,6 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
 import almanac.engine.serve.Staging;
-import almanac.engine.storage.ObjectNames;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Address;
 import almanac.format.FileRef;
@@ -24,6 +23,7 @@ import almanac.format.Keys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -86,19 +86,26 @@ class CopiesTest {
             Machine killed = scene.cluster.machine("serve-1");
             Predicate<Network.Message> download =
                     starting("stream").and(message -> message.from().equals(killed.id));
-            Network.Hold rest = scene.network.holdRequests(
-                    download.and(message -> (int) ObjectNames.sequence(message.what()) >= 3));
+            AtomicInteger downloads = new AtomicInteger();
+            Network.Hold rest = scene.network.holdRequests(download.and(_ -> downloads.incrementAndGet() > 3));
             scene.replace("", file(64, "a value that fills the file"));
-            scene.cluster.within(1000, "three files have arrived", () -> killed.files.size() == 3);
+            scene.cluster.within(1000, "three files have arrived", () -> rowFilesOn(killed) == 3);
             killed.crash();
             rest.stop();
             List<Network.Message> sent = new ArrayList<>();
             scene.network.watch(sent::add);
             killed.start();
             scene.awaitCopy(killed);
-            assertThat(killed.files).hasSize(8);
-            assertThat(sent).filteredOn(download).hasSize(5);
+            int files = scene.cluster.objects.names("base/").size();
+            assertThat(rowFilesOn(killed)).isEqualTo(files).isGreaterThan(3);
+            assertThat(sent).filteredOn(download).hasSize(files - 3);
         });
+    }
+
+    private static long rowFilesOn(Machine machine) {
+        return machine.files.keySet().stream()
+                .filter(name -> name.startsWith("base/"))
+                .count();
     }
 
     @Test
@@ -195,7 +202,7 @@ class CopiesTest {
     void callToStageAFileThatIsGoneIsNoInternalError() {
         Scene.large(scene -> {
             FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1, 0);
-            Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), gone, null);
+            Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, null);
             assertRefused(
                     ErrorCode.UNAVAILABLE,
                     () -> scene.call(engine -> engine.node().members().call("serve-1", late, 1000)));

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.port.Body;
-import almanac.engine.port.RowSorter;
+import almanac.engine.upload.Duplicates;
 import almanac.engine.upload.UploadOptions;
 import almanac.format.Schema;
 import java.util.Arrays;
@@ -52,10 +52,10 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
         for (Map<String, String> line :
                 parts.stream().flatMap(part -> part.rows().stream()).toList()) {
             rows.merge(line.get(key), Model.project(line, columns), (first, last) -> {
-                if (!first.equals(last) && options.duplicates() == RowSorter.Duplicates.REFUSE) {
+                if (!first.equals(last) && options.duplicates() == Duplicates.REFUSE) {
                     throw ErrorCode.DUPLICATE_KEY.because("");
                 }
-                return options.duplicates() == RowSorter.Duplicates.LAST ? last : first;
+                return options.duplicates() == Duplicates.LAST ? last : first;
             });
         }
         if (rows.isEmpty() && !options.allowEmpty()) {

@@ -14,6 +14,7 @@ import almanac.engine.port.Encoding;
 import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.Upload;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class FailingBuildersTest {
@@ -22,18 +23,20 @@ class FailingBuildersTest {
         Scene.large(scene -> {
             Machine broken = scene.cluster.machine(scene.front.engine.builderFor(TABLE));
             scene.front = broken;
-            broken.sorter.breakDisk();
+            leaveIndexesToBuilders(scene);
+            broken.disk.breakDown();
 
             assertThat(end(scene, commit(scene)).state()).isEqualTo(Upload.State.COMMITTED);
             assertThat(scene.rows()).hasSize(20);
             assertThat(scene.cluster.machines)
                     .allMatch(machine -> !machine.engine.builderFor(TABLE).equals(broken.id));
 
-            broken.sorter.mendDisk();
+            broken.disk.mend();
             scene.cluster.within(
                     2000,
                     "it gets work again",
                     () -> broken.engine.builderFor(TABLE).equals(broken.id));
+            scene.cluster.with(Role.SERVE).forEach(machine -> machine.disk.mend());
             scene.settle();
         });
     }
@@ -44,7 +47,8 @@ class FailingBuildersTest {
             Machine away = scene.cluster.machine("build-2");
             away.crash();
             scene.outside.sleep(2000);
-            scene.front.sorter.breakDisk();
+            leaveIndexesToBuilders(scene);
+            scene.front.disk.breakDown();
             long id = commit(scene);
             scene.outside.sleep(20_000);
             away.start();
@@ -56,7 +60,8 @@ class FailingBuildersTest {
     @Test
     void uploadThatFailsOnEveryBuilderEndsWithTheCause() {
         Scene.large(scene -> {
-            scene.cluster.with(Role.BUILD).forEach(builder -> builder.sorter.breakDisk());
+            leaveIndexesToBuilders(scene);
+            scene.cluster.with(Role.BUILD).forEach(builder -> builder.disk.breakDown());
 
             Outcome.Ended end = end(scene, commit(scene));
 
@@ -69,7 +74,7 @@ class FailingBuildersTest {
     void uploadThatKillsItsBuildersIsRefusedAfterFour() {
         Scene.large(scene -> {
             AtomicInteger deaths = new AtomicInteger();
-            scene.cluster.with(Role.BUILD).forEach(builder -> dieOfEachBuild(scene, builder, deaths));
+            dieOfEachBuild(scene, deaths);
 
             Outcome.Ended end = end(scene, commit(scene));
 
@@ -81,11 +86,13 @@ class FailingBuildersTest {
     @Test
     void outageOfTheStoreCostsAnUploadNoAttempts() {
         Scene.large(scene -> {
-            scene.front.sorter.beforeFile = () -> {
-                scene.front.sorter.mendDisk();
-                scene.network.cut(scene.front.id, Network.STORE);
-                scene.outside.after(50_000_000, () -> scene.network.mend(scene.front.id, Network.STORE));
-            };
+            AtomicInteger outages = new AtomicInteger();
+            whenIndexing(scene, builder -> {
+                if (outages.getAndIncrement() == 0) {
+                    scene.cluster.with(Role.COMMIT).forEach(committer -> cutOffFromStore(scene, committer));
+                    cutOffFromStore(scene, builder);
+                }
+            });
             assertThat(end(scene, commit(scene)).state()).isEqualTo(Upload.State.COMMITTED);
         });
     }
@@ -94,7 +101,7 @@ class FailingBuildersTest {
     void plannedStopsCostAnUploadNoAttempts() {
         Scene.large(scene -> {
             Network.Hold store = scene.network.holdRequests(message ->
-                    message.from().startsWith("build") && message.what().startsWith("put base"));
+                    message.from().startsWith("build") && message.what().startsWith("Index-rows"));
             long id = commit(scene);
             Catalog catalog = scene.cluster.machine("serve-1").engine.node().catalog();
             for (int stop = 0; stop < 5; stop++) {
@@ -113,17 +120,34 @@ class FailingBuildersTest {
         });
     }
 
-    private static void dieOfEachBuild(Scene scene, Machine builder, AtomicInteger deaths) {
-        Life life = builder.life;
-        builder.sorter.beforeFile = () -> scene.outside.after(0, () -> {
-            if (life.isAlive()) {
-                deaths.incrementAndGet();
-                builder.crash();
-                scene.outside.after(3_000_000, () -> {
-                    builder.start();
-                    dieOfEachBuild(scene, builder, deaths);
-                });
+    /** A builder needs its own disk only for an upload that no copy can index. */
+    private static void leaveIndexesToBuilders(Scene scene) {
+        scene.cluster.with(Role.SERVE).forEach(machine -> machine.disk.breakDown());
+    }
+
+    private static void cutOffFromStore(Scene scene, Machine machine) {
+        scene.network.cut(machine.id, Network.STORE);
+        scene.outside.after(50_000_000, () -> scene.network.mend(machine.id, Network.STORE));
+    }
+
+    private static void dieOfEachBuild(Scene scene, AtomicInteger deaths) {
+        whenIndexing(
+                scene,
+                builder -> scene.outside.after(0, () -> {
+                    if (builder.life.isAlive()) {
+                        deaths.incrementAndGet();
+                        builder.crash();
+                        scene.outside.after(3_000_000, builder::start);
+                    }
+                }));
+    }
+
+    private static void whenIndexing(Scene scene, Consumer<Machine> builder) {
+        scene.network.holdRequests(message -> {
+            if (message.what().startsWith("Index-rows")) {
+                builder.accept(scene.cluster.machine(message.from()));
             }
+            return false;
         });
     }
 

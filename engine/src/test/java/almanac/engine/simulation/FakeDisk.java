@@ -1,13 +1,20 @@
 package almanac.engine.simulation;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.port.MappedFiles;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
+import almanac.format.Encoder;
 import almanac.format.FileRef;
+import almanac.format.KeyHash;
 import almanac.format.KeyedFile;
+import almanac.format.Output;
+import almanac.format.RowGroups;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -15,16 +22,18 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** A serving node's local files, as one process sees them. The map of files outlasts the process. */
+/** A node's local files, as one process sees them. The map of files outlasts the process. */
 final class FakeDisk implements MappedFiles {
     private final Life life;
     private final ObjectStore store;
     private final NavigableMap<String, byte[]> files;
     private final Set<String> opening = new HashSet<>();
-    private final NavigableMap<String, Mapping> open = new TreeMap<>();
-
-    private record Mapping(FileRef file, byte[] bytes) {}
+    private final NavigableMap<String, byte[]> open = new TreeMap<>();
+    private boolean broken;
+    private boolean sound = true;
 
     FakeDisk(Life life, ObjectStore store, NavigableMap<String, byte[]> files) {
         this.life = life;
@@ -32,36 +41,113 @@ final class FakeDisk implements MappedFiles {
         this.files = files;
     }
 
+    /** Makes it fail from its next use on. */
+    void breakDown() {
+        broken = true;
+    }
+
+    void mend() {
+        broken = false;
+        sound = true;
+    }
+
     /** Damages a stretch of an open file, in its mapping and on the disk. */
     void rotOne() {
         if (!open.isEmpty()) {
             String name = life.world.dice.among(List.copyOf(open.keySet()));
-            byte[] bytes = open.get(name).bytes();
+            byte[] bytes = open.get(name);
             int from = (int) life.world.dice.between(0, bytes.length - 1);
             int to = (int) life.world.dice.between(from + 1, bytes.length);
             for (int at = from; at < Math.min(to, bytes.length); at++) {
                 bytes[at] ^= (byte) life.world.dice.any();
             }
-            files.put(name, bytes.clone());
+            System.arraycopy(bytes, 0, files.get(name), 0, bytes.length);
             life.world.hasDamage = true;
         }
     }
 
     @Override
     public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
-        String name = nameOf(file);
+        return load(nameOf(file), () -> download(file)).thenApply(KeyedFile::new);
+    }
+
+    @Override
+    public CompletableFuture<RowGroups> openRows(FileRef file, Route route) {
+        return load(nameOf(file), () -> {
+                    byte[] packed = download(file);
+                    return written(output -> RowGroups.write(file, packed, output));
+                })
+                .thenApply(bytes -> new RowGroups(file, bytes));
+    }
+
+    @Override
+    public CompletableFuture<MemorySegment> make(String name, long expectedBytes, Consumer<Output> content) {
+        return load(name, () -> {
+            try {
+                return life.await(life.compute(() -> written(content)));
+            } catch (CorruptFileException e) {
+                throw ErrorCode.UNAVAILABLE.because(e.getMessage());
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<MemorySegment> find(String name) {
+        return load(name, () -> {
+            throw new MissingObjectException(name);
+        });
+    }
+
+    @Override
+    public void release(FileRef file) {
+        release(nameOf(file));
+    }
+
+    @Override
+    public void release(String name) {
+        byte[] bytes = open.remove(name);
+        if (bytes == null) {
+            throw new AssertionError(name + " is released, but isn't open");
+        }
+        // Whoever reads on meets damage.
+        Arrays.fill(bytes, (byte) 0x7f);
+        files.remove(name);
+    }
+
+    @Override
+    public long usableBytes() {
+        return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public boolean isSound() {
+        return sound;
+    }
+
+    @Override
+    public void deleteLeftovers() {
+        files.keySet().removeIf(name -> !open.containsKey(name) && !opening.contains(name));
+    }
+
+    /** A file on the disk is its content, then a hash of that. */
+    private CompletableFuture<MemorySegment> load(String name, Supplier<byte[]> content) {
         if (open.containsKey(name) || !opening.add(name)) {
             throw new AssertionError(name + " is opened again before its release");
         }
         return life.spawn(() -> {
             try {
-                if (!isSound(file)) {
-                    byte[] bytes = new byte[file.length()];
-                    life.await(store.stream(name, bytes.length, (_, piece) -> piece.get(bytes)));
-                    files.put(name, bytes);
+                if (broken) {
+                    sound = false;
+                    throw ErrorCode.UNAVAILABLE.because("The scratch disk has failed.");
                 }
-                open.put(name, new Mapping(file, files.get(name).clone()));
-                return KeyedFile.of(open.get(name).bytes());
+                byte[] kept = files.getOrDefault(name, new byte[Long.BYTES]);
+                byte[] bytes = Arrays.copyOf(kept, kept.length - Long.BYTES);
+                if (!Arrays.equals(kept, sealed(bytes))) {
+                    bytes = content.get();
+                    files.put(name, sealed(bytes));
+                }
+                open.put(name, bytes);
+                return MemorySegment.ofArray(bytes);
             } catch (RuntimeException e) {
                 // Nobody releases a file that didn't open.
                 files.remove(name);
@@ -72,29 +158,23 @@ final class FakeDisk implements MappedFiles {
         });
     }
 
-    @Override
-    public void release(FileRef file) {
-        Mapping mapping = open.remove(nameOf(file));
-        if (mapping == null) {
-            throw new AssertionError(nameOf(file) + " is released, but isn't open");
-        }
-        // Whoever reads on meets damage.
-        Arrays.fill(mapping.bytes(), (byte) 0x7f);
-        files.remove(nameOf(file));
+    private byte[] download(FileRef file) {
+        byte[] bytes = new byte[file.length()];
+        life.await(store.stream(nameOf(file), bytes.length, (_, piece) -> piece.get(bytes)));
+        return bytes;
     }
 
-    @Override
-    public void deleteLeftovers() {
-        files.keySet().removeIf(name -> !open.containsKey(name) && !opening.contains(name));
+    private static byte[] written(Consumer<Output> content) {
+        Encoder bytes = new Encoder();
+        content.accept((piece, length) -> bytes.raw(piece, 0, length));
+        return bytes.toBytes();
     }
 
-    private boolean isSound(FileRef file) {
-        try {
-            file.verify(MemorySegment.ofArray(files.getOrDefault(nameOf(file), new byte[0])));
-            return true;
-        } catch (CorruptFileException e) {
-            return false;
-        }
+    private static byte[] sealed(byte[] content) {
+        return ByteBuffer.allocate(content.length + Long.BYTES)
+                .put(content)
+                .putLong(new KeyHash(1).of(content))
+                .array();
     }
 
     private static String nameOf(FileRef file) {

@@ -29,7 +29,7 @@ final class Machine {
     Life life;
     Engine engine;
     FakeDisk disk;
-    FakeSorter sorter;
+    FakeParser parser;
 
     private final Cluster cluster;
     private final Set<Runnable> unanswered = new LinkedHashSet<>();
@@ -49,9 +49,9 @@ final class Machine {
         Node node =
                 Node.of(id, Cluster.MEMBERS, cluster.settings, started, store, cluster.pointers.portOf(started), peers);
         life = started;
-        disk = role == Role.SERVE ? new FakeDisk(life, store, files) : null;
-        sorter = role == Role.BUILD ? new FakeSorter(life, cluster.rowsPerFile) : null;
-        engine = new Engine(node, "admin", BUDGET_BYTES, sorter, disk);
+        disk = new FakeDisk(life, store, files);
+        parser = role == Role.BUILD ? new FakeParser(life, cluster.rowsPerChunk) : null;
+        engine = new Engine(node, "admin", BUDGET_BYTES, parser, disk);
         engine.start();
     }
 

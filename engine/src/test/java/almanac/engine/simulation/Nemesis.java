@@ -136,8 +136,8 @@ final class Nemesis {
     private void breakScratchDisk() {
         Machine builder = cluster.with(Role.BUILD).getFirst();
         cluster.world.note(builder.id, "loses its scratch disk");
-        builder.sorter.breakDisk();
-        forAWhile(builder.sorter::mendDisk);
+        builder.disk.breakDown();
+        forAWhile(builder.disk::mend);
     }
 
     private void jumpClock() {

@@ -14,8 +14,8 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
-import almanac.engine.port.RowSorter;
 import almanac.engine.serve.Answer;
+import almanac.engine.upload.Duplicates;
 import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
@@ -44,7 +44,7 @@ final class Scene {
     static final TableName TABLE = new TableName("acme", "prices");
 
     /** No file fits into a pack, and no merge into a commit. */
-    private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 20_000);
+    private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 12, 30, 20_000);
 
     interface OpenUpload {
         /** Sends the file and commits it. */
@@ -60,9 +60,9 @@ final class Scene {
     /** Where requests go. */
     Machine front;
 
-    private Scene(Life outside, Settings settings, int rowsPerFile) {
+    private Scene(Life outside, Settings settings, int rowsPerChunk) {
         this.outside = outside;
-        cluster = new Cluster(outside, settings, rowsPerFile);
+        cluster = new Cluster(outside, settings, rowsPerChunk);
         network = cluster.network;
         auditor = new Auditor(cluster);
         ledger = auditor.ledger(TABLE);
@@ -84,7 +84,7 @@ final class Scene {
         play(DAY_MILLIS, TINY, 8, script);
     }
 
-    private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerFile, Consumer<Scene> script) {
+    private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {
         Settings settings = new Settings(
                 7,
                 historyMillis,
@@ -96,7 +96,7 @@ final class Scene {
                 Map.of(),
                 Placement.DEFAULT.copies(),
                 Terms.OnClash.EDIT);
-        World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerFile)));
+        World.run(1, outside -> script.accept(new Scene(outside, settings, rowsPerChunk)));
     }
 
     static void assertRefused(ErrorCode code, Runnable request) {
@@ -314,7 +314,7 @@ final class Scene {
                 given.containsKey("overwrite_edits") ? Boolean.TRUE : null,
                 given.containsKey("dry_run"),
                 true,
-                RowSorter.Duplicates.REFUSE,
+                Duplicates.REFUSE,
                 false,
                 given.containsKey("allow_schema_change"),
                 null,

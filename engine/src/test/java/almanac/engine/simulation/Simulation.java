@@ -34,6 +34,8 @@ final class Simulation {
                 Math.min(inlineBytes, dice.oneOf(200, 128 << 10)),
                 dice.oneOf(300, 2000, 2 << 20),
                 dice.oneOf(400, 32 << 20),
+                Math.min(inlineBytes / 2, 2000),
+                Math.min(inlineBytes / 3 + 10, 1000),
                 dice.oneOf(4000, 100_000));
         return new Settings(
                 dice.any(),

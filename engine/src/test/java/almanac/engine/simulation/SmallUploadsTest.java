@@ -86,7 +86,7 @@ class SmallUploadsTest {
     void smallUploadDoesNotWaitForALargeOnesFiles() {
         Scene.small(scene -> {
             Network.Hold saving = scene.network.holdRequests(starting("put base/"));
-            CompletableFuture<Long> large = scene.start(scene.upload(TABLE, "", file(3000, "1")));
+            CompletableFuture<Long> large = scene.start(scene.upload(TABLE, "", file(300, "1".repeat(1000))));
             scene.cluster.within(1000, "its files are being saved", () -> saving.count() > 0);
             assertThat(scene.send(scene.upload(new TableName("acme", "small"), "", file(1, "1"))))
                     .isEqualTo(1);

@@ -1,7 +1,7 @@
 package almanac.engine.simulation;
 
 import almanac.engine.TableName;
-import almanac.engine.port.RowSorter;
+import almanac.engine.upload.Duplicates;
 import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
 import almanac.format.Terms;
@@ -141,7 +141,7 @@ final class Workload {
                 dice.oneOf(null, null, null, false, true),
                 dice.chance(0.12),
                 dice.chance(0.9),
-                dice.oneOf(RowSorter.Duplicates.values()),
+                dice.oneOf(Duplicates.values()),
                 dice.chance(0.3),
                 dice.chance(0.7),
                 null,

@@ -9,6 +9,7 @@ import almanac.engine.port.StoreNodes;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
+import almanac.format.RowFile;
 import almanac.server.config.ClusterConfig;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ObjectRules;
@@ -67,13 +68,21 @@ public final class CompressingStore implements ClosableObjectStore {
         return store;
     }
 
+    /** Streams an object that is never compressed here. */
+    public CompletableFuture<Void> streamPlain(String name, long length, Sink sink) {
+        return store.stream(name, length, sink);
+    }
+
     public boolean compresses() {
         return compresses;
     }
 
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
-        if (!compresses || !name.startsWith(DATA_FILES) || content.length < LEAST_FILE_BYTES) {
+        if (!compresses
+                || !name.startsWith(DATA_FILES)
+                || content.length < LEAST_FILE_BYTES
+                || RowFile.startsWith(content[0])) {
             return store.put(name, content, lane);
         }
         ObjectRules.checkRange(name, 0, content.length);

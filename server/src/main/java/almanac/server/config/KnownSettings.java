@@ -25,6 +25,7 @@ final class KnownSettings {
             number("bulk_window_kib", 0, 1 << 20),
             number("delete_mib_per_second", 0, 1 << 20),
             number("build_threads", 1, 1024),
+            number("copy_threads", 1, 1024),
             number("event_loops", 1, 256),
             number("pointer_election_millis", 10, 60_000),
             number("pointer_snapshot_bytes", 1, 1L << 40),

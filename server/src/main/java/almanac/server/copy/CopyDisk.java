@@ -64,6 +64,14 @@ final class CopyDisk {
                         : FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
     }
 
+    long usableBytes() {
+        try {
+            return Math.max(0, disk.getUsableSpace() - reserveBytes);
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
     /** The file may be written over, so no mapping of it may be left. */
     void discard(Path path) {
         try {

@@ -12,6 +12,8 @@ import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
+import almanac.format.Output;
+import almanac.format.RowGroups;
 import almanac.server.compress.CompressingStore;
 import almanac.server.compress.Frames;
 import almanac.server.compress.Unpacker;
@@ -56,12 +58,32 @@ public final class CopyFolder implements MappedFiles {
 
     private static final long MAX_RESERVE_BYTES = 512 << 20;
 
+    /** A disk that passes a small test may still fail a large file, so work that can stay away does for this long. */
+    private static final long DOUBT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** They take turns with the downloads of each upload. */
+    private static final long MADE_FILES = 0;
+
+    private interface Download {
+        MemorySegment by(Transfer transfer) throws IOException;
+    }
+
     private interface Transfer {
         void into(ObjectStore.Sink sink) throws IOException;
     }
 
-    /** @param packs whether to compress the file for a neighbour; false if that is known to be of no use */
-    private record Mapping(Arena arena, boolean packs) {}
+    /** What a neighbour that asks for a file gets, unless the form in which it came is still here. */
+    private enum Offer {
+        AS_IT_IS,
+        COMPRESSED,
+        NOTHING
+    }
+
+    private record Mapping(Arena arena, long bytes, Offer offer) {}
+
+    private interface Load<T> {
+        T from(Path path) throws IOException;
+    }
 
     private final Path folder;
     private final CopyDisk disk;
@@ -77,6 +99,8 @@ public final class CopyFolder implements MappedFiles {
     /** For each file, how many loads and mappings are using it. Guards their deletion. */
     private final Map<Path, Integer> users = new HashMap<>();
 
+    private final ThreadLocal<byte[]> packedRows = ThreadLocal.withInitial(() -> new byte[0]);
+    private volatile long failedAtNanos = System.nanoTime() - DOUBT_NANOS;
     private long nextUnmapNanos = System.nanoTime();
 
     public CopyFolder(
@@ -108,20 +132,73 @@ public final class CopyFolder implements MappedFiles {
 
     @Override
     public CompletableFuture<KeyedFile> open(FileRef file, Route route) {
-        Path path = pathOf(file);
-        synchronized (users) {
-            users.merge(path, 1, Integer::sum);
-        }
-        return CompletableFuture.supplyAsync(
-                () -> load(file, path, route), downloads.of(address(file).owner()));
+        return load(nameOf(file), address(file).owner(), path -> {
+            Offer offer =
+                    store.compresses() && address(file).kind() == Address.Kind.BASE ? Offer.COMPRESSED : Offer.AS_IT_IS;
+            MemorySegment kept = mapIfSound(path, offer, file::verifyMapped);
+            return new KeyedFile(
+                    kept != null
+                            ? kept
+                            : fetch(file, path, route, transfer -> download(file, path, route, offer, transfer)));
+        });
+    }
+
+    @Override
+    public CompletableFuture<RowGroups> openRows(FileRef file, Route route) {
+        return load(nameOf(file), address(file).owner(), path -> {
+            MemorySegment kept = mapIfSound(path, Offer.NOTHING, MadeFile::verify);
+            return new RowGroups(
+                    file,
+                    MadeFile.content(
+                            kept != null
+                                    ? kept
+                                    : fetch(file, path, route, transfer -> unpack(file, path, route, transfer))));
+        });
+    }
+
+    @Override
+    public CompletableFuture<MemorySegment> make(String name, long expectedBytes, Consumer<Output> content) {
+        return load(name, MADE_FILES, path -> MadeFile.content(write(path, expectedBytes, content)));
+    }
+
+    @Override
+    public CompletableFuture<MemorySegment> find(String name) {
+        return load(name, MADE_FILES, path -> {
+            MemorySegment kept = mapIfSound(path, Offer.NOTHING, MadeFile::verify);
+            if (kept == null) {
+                throw new MissingObjectException(name);
+            }
+            return MadeFile.content(kept);
+        });
+    }
+
+    @Override
+    public long usableBytes() {
+        return disk.usableBytes();
+    }
+
+    @Override
+    public boolean isSound() {
+        return System.nanoTime() - failedAtNanos >= DOUBT_NANOS;
+    }
+
+    /** Notes a failure of the disk, and returns what to tell the work that met it. */
+    public AlmanacException failed(Throwable cause) {
+        failedAtNanos = System.nanoTime();
+        return ErrorCode.UNAVAILABLE.because("A copy can't be written to " + folder + ": " + cause.getMessage());
     }
 
     @Override
     public void release(FileRef file) {
-        Path path = pathOf(file);
+        release(nameOf(file));
+    }
+
+    @Override
+    public void release(String name) {
+        Path path = pathOf(name);
         Mapping closing = requireNonNull(mapped.remove(path));
         long now = System.nanoTime();
-        long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, file.length() / BYTES_PER_PAUSE_MILLI);
+        long pauseMillis = Math.min(UNMAP_PAUSE_MILLIS, closing.bytes() / BYTES_PER_PAUSE_MILLI);
         nextUnmapNanos = Math.max(
                 nextUnmapNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis),
                 now + TimeUnit.MILLISECONDS.toNanos(UNMAP_DELAY_MILLIS));
@@ -162,13 +239,22 @@ public final class CopyFolder implements MappedFiles {
                 throw new MissingObjectException(name);
             }
             FileChannel file = packed.open(name);
-            if (file == null && mapping.packs()) {
+            if (file == null && mapping.offer() == Offer.NOTHING) {
+                throw new MissingObjectException(name);
+            }
+            if (file == null && mapping.offer() == Offer.COMPRESSED) {
                 if (!mayPack) {
                     return null;
                 }
                 try (PackedFiles.Recording recording = packed.new Recording()) {
                     recording.accept(0, ByteBuffer.wrap(Frames.compress(Files.readAllBytes(path))));
-                    mapped.replace(path, mapping, new Mapping(mapping.arena(), recording.keep(name)));
+                    mapped.replace(
+                            path,
+                            mapping,
+                            new Mapping(
+                                    mapping.arena(),
+                                    mapping.bytes(),
+                                    recording.keep(name) ? Offer.COMPRESSED : Offer.AS_IT_IS));
                 }
                 file = packed.open(name);
             }
@@ -178,40 +264,63 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
-    private KeyedFile load(FileRef file, Path path, Route route) {
-        try {
-            if (Files.exists(path)) {
-                try {
-                    return map(file, path, file::verifyMapped);
-                } catch (CorruptFileException _) {
-                    // Torn by a crash, or gone bad. An old view may still map it, so it is replaced and not rewritten.
-                    Files.delete(path);
-                }
-            }
-            String name = ObjectNames.of(address(file));
-            for (String source : route.neighbours()) {
-                try {
-                    return download(file, path, route, sink -> neighbours.stream(source, name, file.length(), sink));
-                } catch (IOException | RuntimeException e) {
-                    LOG.debug("{} didn't send a sound {}", source, name, e);
-                    disk.discard(path);
-                }
-            }
-            return download(
-                    file,
-                    path,
-                    route,
-                    sink -> store.streamAsStored(name, file.length(), sink).join());
-        } catch (IOException | RuntimeException e) {
-            leave(path);
-            Throwable cause = AlmanacException.unwrap(e);
-            throw cause instanceof AlmanacException || cause instanceof MissingObjectException
-                    ? (RuntimeException) cause
-                    : diskFailure(cause);
+    private <T> CompletableFuture<T> load(String name, long owner, Load<T> load) {
+        Path path = pathOf(name);
+        synchronized (users) {
+            users.merge(path, 1, Integer::sum);
         }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return load.from(path);
+                    } catch (IOException | RuntimeException e) {
+                        leave(path);
+                        Throwable cause = AlmanacException.unwrap(e);
+                        throw cause instanceof IOException || cause instanceof UncheckedIOException
+                                ? failed(cause)
+                                : worthRetrying(cause);
+                    }
+                },
+                downloads.of(owner));
     }
 
-    private KeyedFile download(FileRef file, Path path, Route route, Transfer transfer) throws IOException {
+    private RuntimeException worthRetrying(Throwable cause) {
+        return cause instanceof AlmanacException || cause instanceof MissingObjectException
+                ? (RuntimeException) cause
+                : ErrorCode.UNAVAILABLE.because("A copy can't be made in " + folder + ": " + cause.getMessage());
+    }
+
+    private @Nullable MemorySegment mapIfSound(Path path, Offer offer, Consumer<MemorySegment> verify)
+            throws IOException {
+        if (Files.exists(path)) {
+            try {
+                return map(path, offer, verify);
+            } catch (CorruptFileException _) {
+                // Torn by a crash, or gone bad. An old view may still map it, so it is replaced and not rewritten.
+                Files.delete(path);
+            }
+        }
+        return null;
+    }
+
+    private MemorySegment fetch(FileRef file, Path path, Route route, Download download) throws IOException {
+        String name = nameOf(file);
+        for (String source : route.neighbours()) {
+            try {
+                return download.by(sink -> neighbours.stream(source, name, file.length(), sink));
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("{} didn't send a sound {}", source, name, e);
+                disk.discard(path);
+            }
+        }
+        return download.by(sink -> (file.isRowFile()
+                        ? store.streamPlain(name, file.length(), sink)
+                        : store.streamAsStored(name, file.length(), sink))
+                .join());
+    }
+
+    private MemorySegment download(FileRef file, Path path, Route route, Offer offer, Transfer transfer)
+            throws IOException {
         try (PackedFiles.Recording recording = packed.new Recording()) {
             try (CopyDisk.Draft draft =
                     disk.create(path, file.length(), address(file).kind())) {
@@ -223,23 +332,45 @@ public final class CopyFolder implements MappedFiles {
                     unpacker.accept(position, piece);
                 });
             }
-            KeyedFile keyed = map(file, path, file::verify);
-            recording.keep(ObjectNames.of(address(file)));
-            return keyed;
+            MemorySegment bytes = map(path, offer, file::verify);
+            recording.keep(nameOf(file));
+            return bytes;
         }
     }
 
-    /** Verifying through the mapping also takes the page faults that lookups would otherwise meet. */
+    private MemorySegment unpack(FileRef file, Path path, Route route, Transfer transfer) throws IOException {
+        if (packedRows.get().length < file.length()) {
+            packedRows.set(new byte[file.length() + file.length() / 4]);
+        }
+        byte[] bytes = packedRows.get();
+        transfer.into((position, piece) -> piece.get(bytes, Math.toIntExact(position), piece.remaining()));
+        file.verify(MemorySegment.ofArray(bytes).asSlice(0, file.length()));
+        if (route.passedOn()) {
+            try (PackedFiles.Recording recording = packed.new Recording()) {
+                recording.accept(0, ByteBuffer.wrap(bytes, 0, file.length()));
+                recording.keep(nameOf(file));
+            }
+        }
+        return write(path, RowGroups.expectedBytes(file), output -> RowGroups.write(file, bytes, output));
+    }
+
+    private MemorySegment write(Path path, long expectedBytes, Consumer<Output> content) throws IOException {
+        Files.deleteIfExists(path);
+        try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {
+            MadeFile.write(content, draft);
+        }
+        return map(path, Offer.NOTHING, MemorySegment::load);
+    }
+
+    /** Going over the mapping also takes the page faults that lookups would otherwise meet. */
     @SuppressWarnings("MustBeClosedChecker") // The arena lives until the file is released.
-    private KeyedFile map(FileRef file, Path path, Consumer<MemorySegment> verify) throws IOException {
+    private MemorySegment map(Path path, Offer offer, Consumer<MemorySegment> verify) throws IOException {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             verify.accept(bytes);
-            KeyedFile keyed = new KeyedFile(bytes);
-            mapped.put(
-                    path, new Mapping(arena, store.compresses() && address(file).kind() == Address.Kind.BASE));
-            return keyed;
+            mapped.put(path, new Mapping(arena, bytes.byteSize(), offer));
+            return bytes;
         } catch (IOException | RuntimeException e) {
             arena.close();
             throw e;
@@ -261,12 +392,8 @@ public final class CopyFolder implements MappedFiles {
         }
     }
 
-    private AlmanacException diskFailure(Throwable cause) {
-        return ErrorCode.UNAVAILABLE.because("A copy can't be written to " + folder + ": " + cause.getMessage());
-    }
-
-    private Path pathOf(FileRef file) {
-        return pathOf(ObjectNames.of(address(file)));
+    private static String nameOf(FileRef file) {
+        return ObjectNames.of(address(file));
     }
 
     private Path pathOf(String name) {

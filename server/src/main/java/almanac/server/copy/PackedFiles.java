@@ -2,6 +2,7 @@ package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
+import almanac.format.RowFile;
 import almanac.server.compress.Unpacker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,7 +45,9 @@ final class PackedFiles {
         @Override
         public void accept(long position, ByteBuffer piece) {
             try {
-                if (position == 0 && draft == null && Unpacker.isCompressed(piece)) {
+                if (position == 0
+                        && draft == null
+                        && (Unpacker.isCompressed(piece) || RowFile.startsWith(piece.get(piece.position())))) {
                     draft = disk.create(path, usualBytes(), Address.Kind.BASE);
                 }
                 if (draft != null) {

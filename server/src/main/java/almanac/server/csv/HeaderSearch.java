@@ -2,7 +2,7 @@ package almanac.server.csv;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.port.CsvLayout;
-import almanac.engine.port.RowSorter.Dialect;
+import almanac.engine.port.RowParser.Dialect;
 import almanac.format.Encoder;
 import java.util.List;
 import java.util.Map;

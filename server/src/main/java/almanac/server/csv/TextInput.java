@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
-import almanac.engine.port.RowSorter.Dialect;
+import almanac.engine.port.RowParser.Dialect;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.Charset;

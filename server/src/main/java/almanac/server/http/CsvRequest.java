@@ -7,7 +7,7 @@ import almanac.engine.Problem;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
-import almanac.engine.port.RowSorter.Dialect;
+import almanac.engine.port.RowParser.Dialect;
 import io.netty.handler.codec.http.HttpUtil;
 import io.vertx.core.http.HttpHeaders;
 import java.util.List;

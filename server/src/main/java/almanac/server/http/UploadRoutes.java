@@ -12,7 +12,7 @@ import almanac.engine.Limits;
 import almanac.engine.TableName;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
-import almanac.engine.port.RowSorter;
+import almanac.engine.upload.Duplicates;
 import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
 import almanac.engine.upload.UploadResult;
@@ -195,7 +195,7 @@ final class UploadRoutes {
                 given.flag("overwrite_edits"),
                 given.flag("dry_run", false),
                 given.flag("create", true),
-                RowSorter.Duplicates.valueOf(duplicates.toUpperCase(Locale.ROOT)),
+                Duplicates.valueOf(duplicates.toUpperCase(Locale.ROOT)),
                 given.flag("allow_empty", false),
                 given.flag("allow_schema_change", false),
                 given.text("delimiter"),

@@ -19,11 +19,11 @@ import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Witness;
 import almanac.server.identity.Witnesses;
 import almanac.server.net.PeerNetwork;
+import almanac.server.parse.ParallelRowParser;
 import almanac.server.pointer.PointerService;
 import almanac.server.pointer.RemotePointerStore;
 import almanac.server.resp.RespServer;
 import almanac.server.s3.ObjectStores;
-import almanac.server.sort.ParallelRowSorter;
 import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
 import almanac.server.store.Trash;
@@ -38,7 +38,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the parts that a node's roles need. Closing it hands its work over, and ends the parts that write to its disk;
@@ -107,25 +106,24 @@ public final class RunningNode implements AutoCloseable {
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
                 .count();
-        ParallelRowSorter sorter = null;
+        ParallelRowParser parser = null;
         if (self.has(Role.BUILD)) {
             int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
             int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
-            sorter = own(new ParallelRowSorter(
-                    folder.resolve("scratch"), threads, Runtime.getRuntime().maxMemory() / 2));
+            parser = own(new ParallelRowParser(threads, Runtime.getRuntime().maxMemory() / 4));
         }
-        CopyFolder disk = self.has(Role.SERVE)
-                ? new CopyFolder(
-                        folder.resolve("copies"),
-                        store,
-                        Neighbours.overHttp(id -> roster.current().node(id), network),
-                        Math.clamp(Math.ceilDiv(cores / 4, servingHere), cluster.spansHosts() ? 4 : 2, 6),
-                        Trash.bytesPerSecond(cluster))
-                : null;
-        // The sorter and the cache have parts of the heap to themselves, and the collector needs room to work in.
-        long budgetBytes = Runtime.getRuntime().maxMemory() / (sorter == null ? 3 : 4);
-        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, sorter, disk);
-        FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, sorter), scheduler.troubles()));
+        CopyFolder disk = new CopyFolder(
+                folderOfCopies(self, folder),
+                store,
+                Neighbours.overHttp(id -> roster.current().node(id), network),
+                (int) cluster.setting(
+                        "copy_threads",
+                        Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8)),
+                Trash.bytesPerSecond(cluster));
+        // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
+        long budgetBytes = Runtime.getRuntime().maxMemory() / (parser == null ? 3 : 4);
+        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, parser, disk);
+        FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         NodeStatus status = new NodeStatus(roster, self, engine, folders, identity, pointerService, storeService);
         identity.start(scheduler.troubles());
         engine.start();
@@ -151,19 +149,20 @@ public final class RunningNode implements AutoCloseable {
         own(new Departure(engine, pointerService, http, httpLoops, respLoops));
     }
 
-    private static List<FolderWatch.Folder> foldersOf(
-            NodeConfig self, Path folder, @Nullable ParallelRowSorter sorter) {
+    private static List<FolderWatch.Folder> foldersOf(NodeConfig self, Path folder, CopyFolder disk) {
         List<FolderWatch.Folder> folders = new ArrayList<>();
         if (self.has(Role.STORE)) {
             folders.add(new FolderWatch.Folder(folder.resolve("store"), true, _ -> {}));
         }
-        if (self.has(Role.SERVE)) {
-            folders.add(new FolderWatch.Folder(folder.resolve("copies"), false, _ -> {}));
-        }
-        if (sorter != null) {
-            folders.add(new FolderWatch.Folder(sorter.scratch().folder(), false, sorter.scratch()::failed));
+        if (self.has(Role.SERVE) || self.has(Role.BUILD)) {
+            folders.add(new FolderWatch.Folder(folderOfCopies(self, folder), false, disk::failed));
         }
         return folders;
+    }
+
+    /** Any node that doesn't serve keeps only what it needs for a piece of work. */
+    private static Path folderOfCopies(NodeConfig self, Path folder) {
+        return folder.resolve(self.has(Role.SERVE) ? "copies" : "scratch");
     }
 
     private static Settings settings(ClusterConfig cluster) {

@@ -1,0 +1,107 @@
+package almanac.engine.history;
+
+import almanac.engine.Node;
+import almanac.engine.Page;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.RowFileWindow;
+import almanac.format.Cells;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+import almanac.format.Key;
+import almanac.format.MergeCursor;
+import almanac.format.Overlay;
+import almanac.format.RecordBatch;
+import almanac.format.Records;
+import almanac.format.RowFile;
+import almanac.format.Run;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Reads a page of a table's rows from the store: first what shows of its row files, in their order, then its keyed files. */
+final class RowPages {
+    private static final int PAGE_BYTES = 8 << 20;
+
+    /** In a row file, a place is a frame's offset above a row's number in it. */
+    private static final int ROW_BITS = 24;
+
+    private final Node node;
+    private final Table table;
+    private final List<FileRef> rowFiles;
+    private final int limit;
+    private final List<Map<String, String>> rows = new ArrayList<>();
+    private final long nameBytes;
+    private long bytes;
+
+    RowPages(Node node, Table table, int limit) {
+        this.node = node;
+        this.table = table;
+        this.rowFiles = table.base().file().rowSet().files();
+        this.limit = limit;
+        this.nameBytes =
+                table.schema().columns().stream().mapToLong(String::length).sum();
+    }
+
+    /** {@code stage} is a row file's number, or one more than the last for the keyed files, where the place is a hash. */
+    Page<Map<String, String>> from(long firstStage, long firstPlace) {
+        if (firstStage < 0 || firstStage > rowFiles.size()) {
+            throw Page.badCursor();
+        }
+        long place = firstPlace;
+        for (int stage = (int) firstStage; stage < rowFiles.size(); stage += place == 0 ? 1 : 0) {
+            if (isFull()) {
+                return new Page<>(rows, Page.cursor(table.version(), stage, place));
+            }
+            place = addFrame(rowFiles.get(stage), place);
+        }
+        Page<Map<String, String>> rest = Scans.page(
+                node,
+                table.layers(),
+                table.hash(),
+                place,
+                isFull() ? 0 : limit - rows.size(),
+                MergeCursor::nextRow,
+                at -> table.schema().named(at.key().text(), Cells.decode(at.cells())),
+                hash -> Page.cursor(table.version(), rowFiles.size(), hash));
+        rows.addAll(rest.items());
+        return new Page<>(rows, rest.next());
+    }
+
+    /** Returns the place of the next row, or 0 at the file's end. */
+    private long addFrame(FileRef file, long place) {
+        long offset = Math.max(RowFile.HEADER_BYTES, place >>> ROW_BITS);
+        if (offset >= RowFile.framesEnd(file)) {
+            throw Page.badCursor();
+        }
+        RowFileWindow frame = RowFileWindow.read(node.scheduler(), node.files(), file, (int) offset, 0, Lane.PROMPT);
+        Encoder records = new Encoder();
+        frame.forEachFrame(file, at -> records.raw(at.array(), 0, at.limit()));
+        RecordBatch batch = RecordBatch.of(Records.of(records), table.hash());
+        int row = (int) place & (1 << ROW_BITS) - 1;
+        while (row < batch.count() && !isFull()) {
+            int from = row;
+            List<Key> keys = IntStream.range(from, Math.min(batch.count(), from + limit - rows.size() + 16))
+                    .mapToObj(index -> new Key(batch.hashes()[index], batch.key(index)))
+                    .toList();
+            Map<Key, Value> entries =
+                    node.layers().find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
+            Map<Key, Value> differences = node.layers().find(table.base().file().layers(), keys, Lane.PROMPT);
+            for (; row < from + keys.size() && !isFull(); row++) {
+                Key key = keys.get(row - from);
+                byte[] cells = Overlay.shown(batch.at(row).value(), entries.get(key), differences.containsKey(key));
+                if (cells != null) {
+                    rows.add(table.schema().named(key.text(), Cells.decode(cells)));
+                    bytes += nameBytes + key.bytes().length + cells.length;
+                }
+            }
+        }
+        return row < batch.count() ? offset << ROW_BITS | row : (long) frame.nextOffset() << ROW_BITS;
+    }
+
+    private boolean isFull() {
+        return rows.size() >= limit || bytes > PAGE_BYTES;
+    }
+}

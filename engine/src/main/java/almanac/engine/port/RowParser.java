@@ -1,0 +1,73 @@
+package almanac.engine.port;
+
+import almanac.format.Schema;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns CSV into records, on a builder's own cores and in bounded memory. Futures fail with {@code AlmanacException}; an
+ * error in a file has {@code line} and {@code part}.
+ */
+public interface RowParser {
+    /**
+     * How to read a file. A null leaves the choice to the file itself.
+     *
+     * @param needsRows whether the upload is refused if this file has no rows, so that the reader may say why it has none
+     */
+    record Dialect(Encoding encoding, @Nullable String delimiter, CsvLayout layout, boolean needsRows) {}
+
+    /** A file whose header has been read. Call one of {@code read} and {@code skip}, or neither, and then close it. */
+    interface Source extends AutoCloseable {
+        /** The column names: stripped of spaces, none empty, and no two alike under {@link Schema#fold}. */
+        List<String> header();
+
+        /**
+         * Reads the rows into the schema's order. The schema has exactly the header's columns, in any order or case. Each
+         * chunk of the file gets a handler of its own, and several run at once.
+         */
+        <T> Reading<T> read(Schema schema, Supplier<Handler<T>> handlers);
+
+        /** Reads to the end without parsing, and returns what {@link Totals#digest} would. */
+        CompletableFuture<String> skip();
+
+        /** Stops any reading, which fails its futures. */
+        @Override
+        void close();
+    }
+
+    /** Works on one chunk's rows, on the thread that parses them, while they are in its cache. */
+    interface Handler<T> {
+        /** Takes at least one record, and about a {@link RowFile#FRAME_BYTES frame} at most. It must not keep the array. */
+        void accept(byte[] records, int length, int rows);
+
+        T finish();
+    }
+
+    /** What a handler made of a chunk, and the lines of the chunk's rows. */
+    record Chunk<T>(T value, int rows, LineNumbers lines) {}
+
+    /**
+     * @param bytes the size of the file, unzipped
+     * @param digest a hash of those bytes, the same however they were cut into pieces
+     * @param endsInsideLine whether the file has no final line break, as one that was cut mostly hasn't
+     */
+    record Totals(long bytes, String digest, boolean endsInsideLine) {}
+
+    /** The file is read only a little ahead of {@link #next}. */
+    interface Reading<T> {
+        /** The chunks in the file's order, and then nothing. One call at a time. The file's first error fails it. */
+        CompletableFuture<Optional<Chunk<T>>> next();
+
+        /** Completes once every chunk has been parsed. */
+        CompletableFuture<Totals> end();
+
+        /** Reads on to the {@link #end} without keeping any more chunks. */
+        void discardRest();
+    }
+
+    /** Reads as far as the header. {@code part} counts from 1. A file without even a header is {@code EMPTY_UPLOAD}. */
+    CompletableFuture<Source> open(Body body, Dialect dialect, int part);
+}

@@ -1,0 +1,156 @@
+package almanac.engine.storage;
+
+import static java.util.Objects.requireNonNullElse;
+
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Placement;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Calls;
+import almanac.engine.cluster.Members;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.Scheduler;
+import almanac.format.FileLayer;
+import almanac.format.Key;
+import almanac.format.Keys;
+import almanac.format.Layer;
+import almanac.format.RowSet;
+import almanac.format.Rows;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a table's last file by key: its keyed files from the store, and its row files through a {@link RowSetHost}. */
+public final class FileRows {
+    /** An edit that waits this long for one holder asks the next too. */
+    private static final long HEDGE_MILLIS = 25;
+
+    private static final long PROMPT_MILLIS = 1000;
+    private static final long BULK_MILLIS = 30_000;
+
+    /** A builder may first have to fetch the files and index them. */
+    private static final long OPENING_MILLIS = 3_600_000;
+
+    /** One file of a table. */
+    public record Source(TableName table, long seed, FileLayer file) {
+        public static Source of(TableName name, Table table) {
+            return new Source(name, table.snapshot().seed(), table.base().file());
+        }
+    }
+
+    private final String self;
+    private final Scheduler scheduler;
+    private final Calls calls;
+    private final Members members;
+    private final Catalog catalog;
+    private final LayerReader layers;
+    private int turn;
+
+    public FileRows(
+            String self, Scheduler scheduler, Calls calls, Members members, Catalog catalog, LayerReader layers) {
+        this.self = self;
+        this.scheduler = scheduler;
+        this.calls = calls;
+        this.members = members;
+        this.catalog = catalog;
+        this.layers = layers;
+    }
+
+    /** The stored cells of those of the keys that the file has. */
+    public Map<Key, byte[]> find(Source source, Collection<Key> keys, Lane lane) {
+        Map<Key, Value> keyed = layers.find(source.file().layers(), keys, lane);
+        List<Key> all = List.copyOf(keys);
+        Value[] values = all.stream().map(keyed::get).toArray(Value[]::new);
+        for (int from = 0; from < values.length; ) {
+            from = fillFirst(source, all, values, from, lane);
+        }
+        Map<Key, byte[]> rows = new HashMap<>();
+        for (int index = 0; index < values.length; index++) {
+            byte[] cells = values[index] == null ? null : values[index].cellsOver(null);
+            if (cells != null) {
+                rows.put(all.get(index), cells);
+            }
+        }
+        return rows;
+    }
+
+    /**
+     * Looks in the row files for the keys, from one on, that have no value yet. It stops after a few megabytes, and returns
+     * where.
+     */
+    public int fillFirst(Source source, List<Key> keys, @Nullable Value[] values, int from, Lane lane) {
+        if (source.file().rowSet().isEmpty()) {
+            return values.length;
+        }
+        int[] open = IntStream.range(from, values.length)
+                .filter(index -> values[index] == null)
+                .toArray();
+        if (open.length == 0) {
+            return values.length;
+        }
+        Keys asked = Keys.of(open.length, index -> keys.get(open[index]).bytes());
+        Rows rows = ask(source, subject -> new RowSetHost.Find(subject, asked), lane);
+        Supplier<Integer> fill = () -> {
+            for (int index = 0; index < rows.spans().length; index++) {
+                byte[] cells = rows.stored(index);
+                values[open[index]] = cells == null ? null : new Value(Layer.Kind.BASE, cells);
+            }
+            return rows.spans().length < open.length ? open[rows.spans().length] : values.length;
+        };
+        return lane == Lane.PROMPT ? fill.get() : scheduler.await(scheduler.compute(fill));
+    }
+
+    /** See {@link RowSetHost.ListDuplicates}. */
+    public List<byte[]> duplicates(Source source, int firstPartition) {
+        return ask(source, subject -> new RowSetHost.ListDuplicates(subject, firstPartition), Lane.BULK)
+                .partitions();
+    }
+
+    private <R> R ask(Source source, Function<RowSetHost.Subject, Call<R>> call, Lane lane) {
+        RowSet set = source.file().rowSet();
+        Call<R> ifOpen = call.apply(new RowSetHost.Subject(source.table(), set.id(), source.seed(), null));
+        long timeoutMillis = lane == Lane.PROMPT ? PROMPT_MILLIS : BULK_MILLIS;
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        List<CompletableFuture<Boolean>> asked = new ArrayList<>();
+        for (String holder : hostsOf(source.table())) {
+            asked.add(calls.send(holder, ifOpen, timeoutMillis)
+                    .handle((reply, failure) -> failure == null && answer.complete(reply)));
+            scheduler.awaitDone(
+                    CompletableFuture.anyOf(answer, asked.getLast()),
+                    lane == Lane.PROMPT ? HEDGE_MILLIS : PROMPT_MILLIS);
+            if (answer.isDone()) {
+                break;
+            }
+        }
+        scheduler.await(
+                CompletableFuture.anyOf(answer, CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))));
+        if (answer.isDone()) {
+            return scheduler.await(answer);
+        }
+        String builder = members.with(Role.BUILD).contains(self)
+                ? self
+                : members.ranked(Role.BUILD, source.table().toString()).getFirst();
+        Call<R> opening = call.apply(new RowSetHost.Subject(source.table(), set.id(), source.seed(), set));
+        return members.call(builder, opening, lane == Lane.PROMPT ? 3 * PROMPT_MILLIS : OPENING_MILLIS);
+    }
+
+    /** The live holders, starting with another each time. */
+    private List<String> hostsOf(TableName table) {
+        Placement placement = requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT);
+        List<String> holders = new ArrayList<>(placement.holders());
+        holders.removeIf(holder -> !members.isLive(holder));
+        Collections.rotate(holders, turn++);
+        return holders;
+    }
+}

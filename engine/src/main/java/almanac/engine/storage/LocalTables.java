@@ -1,0 +1,105 @@
+package almanac.engine.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.Scheduler;
+import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
+import almanac.format.IndexedRows;
+import almanac.format.KeyHash;
+import almanac.format.KeyedFile;
+import almanac.format.Layer;
+import almanac.format.OpenLayer;
+import almanac.format.RowSet;
+import almanac.format.Schema;
+import almanac.format.TableView;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Opens any stack of a table's files on a builder, as a copy would, for work that goes over all its rows. Tasks only. */
+public final class LocalTables {
+    private final Scheduler scheduler;
+    private final OpenFiles files;
+    private final OpenRowSets sets;
+
+    public LocalTables(Scheduler scheduler, OpenFiles files, OpenRowSets sets) {
+        this.scheduler = scheduler;
+        this.files = files;
+        this.sets = sets;
+    }
+
+    /** Its view is good until it is closed. */
+    public final class Local implements AutoCloseable {
+        private final Map<FileRef, CompletableFuture<KeyedFile>> held = new LinkedHashMap<>();
+        private final RowSet set;
+        private @Nullable TableView view;
+
+        private Local(RowSet set) {
+            this.set = set;
+        }
+
+        public TableView view() {
+            return requireNonNull(view);
+        }
+
+        /** Runs work on its view on another thread. Damage fails it in a way that is worth trying again. */
+        public <T> T compute(Supplier<T> work) {
+            try {
+                return scheduler.await(scheduler.compute(work));
+            } catch (CorruptFileException e) {
+                throw damaged();
+            }
+        }
+
+        /** Lets go of the files at the close, so that the next use fetches them again. */
+        public AlmanacException damaged() {
+            sets.forget(set);
+            return ErrorCode.UNAVAILABLE.because("A builder's own copy of the table's files is damaged. Try again.");
+        }
+
+        /** Keeps its row files on this node's disk for the next use. */
+        public void keep(long millis) {
+            sets.keep(set, millis);
+        }
+
+        @Override
+        public void close() {
+            held.keySet().forEach(files::release);
+            held.clear();
+            if (!set.isEmpty()) {
+                sets.release(set);
+            }
+        }
+    }
+
+    public boolean isAtHand(RowSet set) {
+        return sets.isOpen(set);
+    }
+
+    /** The layers come newest first, and the row files lie beneath them. */
+    public Local open(Schema schema, KeyHash hash, List<Layer> layers, RowSet set) {
+        Local local = new Local(set);
+        CompletableFuture<IndexedRows> rows = set.isEmpty() ? null : sets.acquire(set, hash);
+        try {
+            layers.forEach(layer -> layer.files()
+                    .files()
+                    .forEach(file ->
+                            local.held.computeIfAbsent(file, _ -> files.acquire(file, MappedFiles.Route.STORE))));
+            List<OpenLayer> open = layers.stream()
+                    .map(layer -> OpenLayer.of(layer, file -> scheduler.await(requireNonNull(local.held.get(file)))))
+                    .toList();
+            local.view = new TableView(0, schema, hash, open, rows == null ? null : scheduler.await(rows));
+            return local;
+        } catch (RuntimeException e) {
+            local.close();
+            throw e;
+        }
+    }
+}

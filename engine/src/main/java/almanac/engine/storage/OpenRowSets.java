@@ -1,0 +1,235 @@
+package almanac.engine.storage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import almanac.engine.Ids;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.MappedFiles.Route;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
+import almanac.format.FileRef;
+import almanac.format.IndexLayout;
+import almanac.format.IndexWriter;
+import almanac.format.IndexedRows;
+import almanac.format.KeyHash;
+import almanac.format.RowGroups;
+import almanac.format.RowHashes;
+import almanac.format.RowSet;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The row sets that a node has at hand: their files unpacked, and the index that it has made of them. A file is hashed as
+ * it arrives, so little is left to do after a set's last. Tasks only.
+ */
+public final class OpenRowSets {
+    private record Hashed(String name, IndexWriter.Hashes hashes) {}
+
+    private record Kept(RowSet set, long untilMillis) {}
+
+    private final Scheduler scheduler;
+    private final MappedFiles disk;
+    private final Shared<FileRef, RowGroups> unpacked;
+    private final Shared<FileRef, Hashed> hashed;
+    private final Shared<Long, IndexedRows> indexed;
+
+    /** The sets that nobody may be using, the one that was used longest ago first. */
+    private final SequencedMap<Long, Kept> kept = new LinkedHashMap<>();
+
+    private final Queue<RowHashes.Scratch> scratch = new ConcurrentLinkedQueue<>();
+
+    public OpenRowSets(Scheduler scheduler, MappedFiles disk) {
+        this.scheduler = scheduler;
+        this.disk = disk;
+        unpacked = new Shared<>(scheduler, (file, _) -> disk.release(file));
+        hashed = new Shared<>(scheduler, (file, made) -> {
+            disk.release(made.name());
+            unpacked.release(file);
+        });
+        indexed = new Shared<>(scheduler, (_, rows) -> {
+            indexNames(rows.set()).forEach(disk::release);
+            rows.set().files().forEach(unpacked::release);
+        });
+    }
+
+    public void start() {
+        Tasks.repeat(scheduler, "let go of row files", 1000, () -> {
+            List.copyOf(kept.values()).stream()
+                    .filter(held -> held.untilMillis() <= scheduler.monotonicMillis())
+                    .forEach(held -> forget(held.set()));
+            if (hashed.size() == 0) {
+                scratch.clear();
+            }
+        });
+    }
+
+    /** Gets one file of a set ready. Each call is matched by one {@link #releaseFile}, even if the future fails. */
+    public CompletableFuture<?> acquireFile(FileRef file, KeyHash hash, Route route) {
+        return hashed.acquire(file, () -> hash(file, route, hash));
+    }
+
+    public void releaseFile(FileRef file) {
+        hashed.release(file);
+    }
+
+    /**
+     * Each call is matched by one {@link #release}, even if the future fails.
+     *
+     * @param routes for all its files, in the order in which to fetch those that aren't here
+     */
+    public CompletableFuture<IndexedRows> acquire(RowSet set, KeyHash hash, Supplier<Map<FileRef, Route>> routes) {
+        return indexed.acquire(set.id(), () -> scheduler.spawn(() -> open(set, hash, routes.get())));
+    }
+
+    /** As {@link #acquire}, from the store, after making room among the sets that are only kept. */
+    public CompletableFuture<IndexedRows> acquire(RowSet set, KeyHash hash) {
+        return acquire(set, hash, () -> {
+            long keptBytes =
+                    kept.values().stream().mapToLong(held -> held.set().bytes()).sum();
+            long roomBytes = (disk.usableBytes() + keptBytes) / 2;
+            while (!kept.isEmpty() && keptBytes + set.bytes() > roomBytes) {
+                keptBytes -= kept.firstEntry().getValue().set().bytes();
+                forget(kept.firstEntry().getValue().set());
+            }
+            Map<FileRef, Route> routes = new LinkedHashMap<>();
+            set.files().forEach(file -> routes.put(file, Route.STORE));
+            return routes;
+        });
+    }
+
+    /** Null, with nothing to release, unless the set is open now. */
+    public @Nullable IndexedRows acquireIfOpen(long id) {
+        IndexedRows rows = indexed.peek(id);
+        if (rows != null) {
+            indexed.acquire(id, CompletableFuture::new);
+        }
+        return rows;
+    }
+
+    public boolean isOpen(RowSet set) {
+        return indexed.peek(set.id()) != null;
+    }
+
+    public void release(RowSet set) {
+        indexed.release(set.id());
+    }
+
+    /** Keeps a set that is open for at least so long, unless the disk is needed for another. */
+    public void keep(RowSet set, long millis) {
+        Kept before = kept.remove(set.id());
+        if (before != null || acquireIfOpen(set.id()) != null) {
+            long untilMillis = scheduler.monotonicMillis() + millis;
+            kept.putLast(
+                    set.id(),
+                    new Kept(set, before == null ? untilMillis : Math.max(untilMillis, before.untilMillis())));
+        }
+    }
+
+    /** Ends a {@link #keep}. */
+    public void forget(RowSet set) {
+        if (kept.remove(set.id()) != null) {
+            release(set);
+        }
+    }
+
+    private IndexedRows open(RowSet set, KeyHash hash, Map<FileRef, Route> routes) {
+        List<String> names = indexNames(set);
+        List<CompletableFuture<MemorySegment>> index =
+                new ArrayList<>(names.stream().map(disk::find).toList());
+        boolean isMade = settle(index);
+        Map<FileRef, CompletableFuture<RowGroups>> groups = new HashMap<>();
+        Map<FileRef, CompletableFuture<Hashed>> hashes = new LinkedHashMap<>();
+        routes.forEach((file, route) -> {
+            groups.put(file, unpack(file, route));
+            if (!isMade) {
+                hashes.put(file, hashed.acquire(file, () -> hash(file, route, hash)));
+            }
+        });
+        try {
+            IndexLayout layout = new IndexLayout(set, awaitEach(set, groups));
+            if (!isMade) {
+                List<IndexWriter.Hashes> sources =
+                        awaitEach(set, hashes).stream().map(Hashed::hashes).toList();
+                for (int file = 0; file < names.size(); file++) {
+                    int number = file;
+                    if (index.get(file).isCompletedExceptionally()) {
+                        index.set(
+                                file,
+                                disk.make(
+                                        names.get(file),
+                                        layout.fileBytes(),
+                                        output -> new IndexWriter(layout, hash, sources).write(number, output)));
+                    }
+                }
+                settle(index);
+            }
+            return new IndexedRows(
+                    set, layout, index.stream().map(scheduler::await).toList());
+        } catch (RuntimeException | Error e) {
+            IntStream.range(0, names.size())
+                    .filter(file -> !index.get(file).isCompletedExceptionally())
+                    .forEach(file -> disk.release(names.get(file)));
+
+            set.files().forEach(unpacked::release);
+            throw e;
+        } finally {
+            hashes.keySet().forEach(hashed::release);
+        }
+    }
+
+    private CompletableFuture<RowGroups> unpack(FileRef file, Route route) {
+        return unpacked.acquire(file, () -> disk.openRows(file, route));
+    }
+
+    /** The hashes keep their file open. */
+    private CompletableFuture<Hashed> hash(FileRef file, Route route, KeyHash hash) {
+        CompletableFuture<RowGroups> opening = unpack(file, route);
+        return scheduler.spawn(() -> {
+            try {
+                RowGroups groups = scheduler.await(opening);
+                String name = "hashes/" + Ids.text(Ids.next(scheduler));
+                RowHashes hashes = new RowHashes();
+                MemorySegment written = scheduler.await(disk.make(name, RowHashes.bytes(file), output -> {
+                    RowHashes.Scratch arrays = requireNonNullElseGet(scratch.poll(), RowHashes.Scratch::new);
+                    hashes.write(groups, hash, arrays, output);
+                    scratch.add(arrays);
+                }));
+                return new Hashed(name, new IndexWriter.Hashes(hashes, written));
+            } catch (RuntimeException | Error e) {
+                unpacked.release(file);
+                throw e;
+            }
+        });
+    }
+
+    private <T> List<T> awaitEach(RowSet set, Map<FileRef, CompletableFuture<T>> futures) {
+        return set.files().stream()
+                .map(file -> scheduler.await(requireNonNull(futures.get(file))))
+                .toList();
+    }
+
+    /** Waits for all, and returns whether all succeeded. */
+    private boolean settle(List<? extends CompletableFuture<?>> futures) {
+        return scheduler.await(CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+                .handle((_, failure) -> failure == null));
+    }
+
+    private static List<String> indexNames(RowSet set) {
+        return IntStream.range(0, IndexLayout.files(set))
+                .mapToObj(file -> "index/" + HexFormat.of().toHexDigits(set.id()) + "/" + file)
+                .toList();
+    }
+}

@@ -1,0 +1,132 @@
+package almanac.engine.storage;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Calls;
+import almanac.engine.port.Scheduler;
+import almanac.format.CorruptFileException;
+import almanac.format.IndexLayout;
+import almanac.format.IndexedRows;
+import almanac.format.KeyHash;
+import almanac.format.Keys;
+import almanac.format.RowSet;
+import almanac.format.Rows;
+import almanac.format.Schema;
+import almanac.format.TableView;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a row set by key for other nodes. The store has no index of one, so this is the only way to its rows by key. A
+ * table's holders have its set open anyway; a builder opens any that it is sent.
+ */
+public final class RowSetHost {
+    /** A reply holds about this much, and at least one row. */
+    private static final int REPLY_BYTES = 4 << 20;
+
+    /** Up to here the lookup costs less than handing it to another thread. */
+    private static final int FEW_KEYS = 64;
+
+    /** {@code files} is null if the node should answer only from what it has open. */
+    public record Subject(
+            TableName table, long id, long seed, @Nullable RowSet files) {}
+
+    /** The reply has the rows of as many of the first keys as fit. */
+    @JsonTypeName("find-rows")
+    public record Find(Subject subject, Keys keys) implements Call<Rows> {
+        @Override
+        public Class<Rows> replyType() {
+            return Rows.class;
+        }
+    }
+
+    /** The reply is the records of the {@link Duplicate}s of some partitions from one on: as many as fit, in key order. */
+    @JsonTypeName("list-duplicates")
+    public record ListDuplicates(Subject subject, int firstPartition) implements Call<Duplicates> {
+        @Override
+        public Class<Duplicates> replyType() {
+            return Duplicates.class;
+        }
+    }
+
+    /** The records of each partition. */
+    public record Duplicates(List<byte[]> partitions) {}
+
+    private final Scheduler scheduler;
+    private final OpenRowSets sets;
+    private final long keptMillis;
+    private final Consumer<TableName> onDamage;
+
+    /** A set that was opened only to answer is kept for {@code keptMillis}. */
+    public RowSetHost(Scheduler scheduler, OpenRowSets sets, long keptMillis, Consumer<TableName> onDamage) {
+        this.scheduler = scheduler;
+        this.sets = sets;
+        this.keptMillis = keptMillis;
+        this.onDamage = onDamage;
+    }
+
+    public void start(Calls calls) {
+        calls.answer(
+                Find.class, find -> read(find.subject(), find.keys().count() <= FEW_KEYS, rows -> find(rows, find)));
+        calls.answer(
+                ListDuplicates.class,
+                list -> read(list.subject(), false, rows -> duplicates(rows, list.firstPartition())));
+    }
+
+    private <T> T read(Subject subject, boolean isQuick, Function<IndexedRows, T> reading) {
+        IndexedRows rows = acquire(subject);
+        try {
+            return isQuick ? reading.apply(rows) : scheduler.await(scheduler.compute(() -> reading.apply(rows)));
+        } catch (CorruptFileException | CompletionException | InternalError unreadable) {
+            // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
+            sets.forget(rows.set());
+            onDamage.accept(subject.table());
+            throw ErrorCode.UNAVAILABLE.because("A node's copy of " + subject.table() + " is damaged. Try again.");
+        } finally {
+            sets.release(rows.set());
+        }
+    }
+
+    private IndexedRows acquire(Subject subject) {
+        RowSet set = subject.files();
+        if (set == null) {
+            IndexedRows rows = sets.acquireIfOpen(subject.id());
+            if (rows == null) {
+                throw ErrorCode.UNAVAILABLE.because(
+                        "No copy of " + subject.table() + " has those rows now. Try again.");
+            }
+            return rows;
+        }
+        try {
+            IndexedRows rows = scheduler.await(sets.acquire(set, new KeyHash(subject.seed())));
+            sets.keep(set, keptMillis);
+            return rows;
+        } catch (RuntimeException e) {
+            sets.release(set);
+            throw e;
+        }
+    }
+
+    private static Rows find(IndexedRows rows, Find find) {
+        Schema unread = new Schema(List.of(""), 0);
+        return new TableView(0, unread, new KeyHash(find.subject().seed()), List.of(), rows)
+                .lookupFirst(find.keys(), REPLY_BYTES);
+    }
+
+    private static Duplicates duplicates(IndexedRows rows, int first) {
+        List<byte[]> partitions = new ArrayList<>();
+        int count = 1 << IndexLayout.partitionBits(rows.set());
+        for (int bytes = 0;
+                first + partitions.size() < count && bytes < REPLY_BYTES;
+                bytes += partitions.getLast().length) {
+            partitions.add(rows.duplicates(first + partitions.size()));
+        }
+        return new Duplicates(partitions);
+    }
+}

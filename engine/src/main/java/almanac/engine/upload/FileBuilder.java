@@ -1,0 +1,107 @@
+package almanac.engine.upload;
+
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.ObjectWriter;
+import almanac.engine.storage.RunWriter;
+import almanac.engine.task.Tasks;
+import almanac.format.Duplicate;
+import almanac.format.FileLayer;
+import almanac.format.FileRef;
+import almanac.format.FileSet;
+import almanac.format.IndexLayout;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.KeyedFileBuffer;
+import almanac.format.Layer;
+import almanac.format.RecordSorter;
+import almanac.format.Records;
+import almanac.format.RowFile;
+import almanac.format.RowSet;
+import almanac.format.Run;
+import almanac.format.RunBuffer;
+import almanac.format.Slice;
+import almanac.format.Value;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Makes a table's file out of the rows that an upload received: one keyed file if they are few, and otherwise a row set. */
+final class FileBuilder {
+    private static final int READS_AT_ONCE = 8;
+
+    /** Such a slice is sorted within a core's cache. */
+    private static final int SORTED_SLICE_BYTES = 128 << 10;
+
+    private final Node node;
+    private final Upload upload;
+    private final long seed;
+    private final KeyHash hash;
+
+    FileBuilder(Node node, Upload upload, long seed) {
+        this.node = node;
+        this.upload = upload;
+        this.seed = seed;
+        this.hash = new KeyHash(seed);
+    }
+
+    /** The keyed file of some row files. It is still inline. */
+    FileRef sort(List<FileRef> rowFiles) {
+        byte[][] packed = new byte[rowFiles.size()][];
+        Tasks.forEach(
+                node.scheduler(),
+                packed.length,
+                READS_AT_ONCE,
+                index -> packed[index] = node.await(node.files().readOnce(rowFiles.get(index), Lane.BULK)));
+        long bytes = rowFiles.stream().mapToLong(FileRef::recordBytes).sum();
+        return node.compute(() -> {
+            RecordSorter sorter = new RecordSorter(hash, Slice.bitsToSplit(bytes, SORTED_SLICE_BYTES));
+            for (int index = 0; index < packed.length; index++) {
+                RowFile.read(rowFiles.get(index), packed[index], sorter::addAll);
+            }
+            KeyedFileBuffer file = new KeyedFileBuffer();
+            sorter.visit(Slice.ALL, upload.options().duplicates()::choose, file::add);
+            return file.take(0, false);
+        });
+    }
+
+    /** The file of a row set that some node has indexed. The row that a repeated key gets lies on top, and hides all. */
+    FileLayer indexed(RowSet set, boolean endsWithLineBreak, ObjectWriter objects) {
+        FileLayer all = new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
+        FileRows.Source source = new FileRows.Source(upload.table(), seed, all);
+        int bits = IndexLayout.partitionBits(set);
+        int runBits = Math.min(
+                bits, Slice.bitsToSplit(set.recordBytes(), 4L * node.sizes().runFileBytes()));
+        RunWriter chosen = new RunWriter(node, () -> objects, hash, runBits);
+        Deque<byte[]> listed = new ArrayDeque<>();
+        long rows = set.rows();
+        for (Slice runPartition : Slice.ALL.split(runBits)) {
+            RunBuffer buffer = new RunBuffer();
+            for (Slice partition : runPartition.split(bits)) {
+                if (listed.isEmpty()) {
+                    listed.addAll(node.fileRows().duplicates(source, partition.index()));
+                }
+                byte[] records = listed.remove();
+                rows -= records.length == 0 ? 0 : node.compute(() -> choose(Records.of(records), buffer));
+            }
+            chosen.add(runPartition.index(), buffer);
+        }
+        Run run = chosen.finish();
+        return new FileLayer(FileSet.EMPTY, set, run.isEmpty() ? List.of() : List.of(run), rows, endsWithLineBreak);
+    }
+
+    /** Returns how many rows lose. */
+    private long choose(Records duplicates, RunBuffer chosen) {
+        long losers = 0;
+        while (duplicates.next()) {
+            Duplicate rows = Duplicate.decode(duplicates.value());
+            byte[] key = duplicates.key();
+            chosen.add(
+                    Key.of(hash, key),
+                    new Value(Layer.Kind.CHANGED, upload.options().duplicates().choose(rows, key)));
+            losers += rows.count() - 1;
+        }
+        return losers;
+    }
+}

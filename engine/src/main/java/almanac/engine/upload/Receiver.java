@@ -1,0 +1,111 @@
+package almanac.engine.upload;
+
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.Settings;
+import almanac.engine.port.LineNumbers;
+import almanac.engine.port.RowParser;
+import almanac.engine.quota.Quotas;
+import almanac.engine.serve.Staging;
+import almanac.engine.storage.ObjectWriter;
+import almanac.format.RowFile;
+import almanac.format.Schema;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes in one file or part as it arrives. Its rows are packed by the threads that parse them, and each row file is saved
+ * and offered to the table's copies as soon as it is full.
+ */
+final class Receiver {
+    private static final long CHECK_MILLIS = 250;
+
+    /** A part's lines go into its record in the pointer service. */
+    private static final int MAX_PART_JUMPS = 32;
+
+    private static final int MAX_FILE_JUMPS = 4096;
+
+    private final Node node;
+    private final Outbox outbox;
+    private final Quotas quotas;
+    private final Upload upload;
+    private final ObjectWriter objects;
+    private final Staging staging;
+    private long checkedMillis;
+
+    Receiver(Node node, Workshop workshop, Upload upload, ObjectWriter objects, Staging staging) {
+        this.node = node;
+        this.outbox = workshop.outbox();
+        this.quotas = workshop.quotas();
+        this.upload = upload;
+        this.objects = objects;
+        this.staging = staging;
+        this.checkedMillis = node.nowMillis();
+    }
+
+    /**
+     * @param earlierBytes the records of the upload's other parts
+     * @param check throws once the upload has no chance any more
+     */
+    Received receive(Intake intake, Schema schema, long earlierBytes, Runnable check) {
+        long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
+        RowParser.Reading<RowFile.Frames> reading = intake.read(schema, Packing::new);
+        LineNumbers lines = LineNumbers.NONE;
+        long rows = 0;
+        try (RowFileWriter files = writer()) {
+            for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
+                RowParser.Chunk<RowFile.Frames> chunk = next.get();
+                lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
+                rows += chunk.rows();
+                roomBytes -= chunk.value().recordBytes();
+                Limits.checkUpload(rows, /* bytes= */ 0);
+                if (roomBytes < 0) {
+                    throw quotas.noRoom(upload.table());
+                }
+                files.add(chunk.value());
+            }
+            return new Received(files.finish(), rows, lines, node.await(reading.end()));
+        }
+    }
+
+    /** A file that comes in one request is kept in memory for as long as it may yet turn out small. */
+    RowFileWriter writer() {
+        Settings.Sizes sizes = node.sizes();
+        long seed = node.table(upload.table()).snapshot().seed();
+        return new RowFileWriter(
+                node.scheduler(),
+                outbox,
+                objects,
+                sizes.rowFileBytes(),
+                upload.resumable() ? 0 : sizes.keyedBytes(),
+                upload.options().dryRun() ? _ -> {} : file -> staging.offer(file, seed));
+    }
+
+    private <T> Optional<RowParser.Chunk<T>> next(RowParser.Reading<T> reading, RowFileWriter files, Runnable check) {
+        CompletableFuture<Optional<RowParser.Chunk<T>>> next = reading.next();
+        boolean arrived;
+        do {
+            arrived = node.scheduler().awaitDone(next, CHECK_MILLIS);
+            if (node.nowMillis() - checkedMillis >= CHECK_MILLIS) {
+                check.run();
+                checkedMillis = node.nowMillis();
+            }
+            files.saveWhatIsDue();
+        } while (!arrived);
+        return node.await(next);
+    }
+
+    static final class Packing implements RowParser.Handler<RowFile.Frames> {
+        private final RowFile.Packer packer = new RowFile.Packer();
+
+        @Override
+        public void accept(byte[] records, int length, int rows) {
+            packer.addFrame(records, length, rows);
+        }
+
+        @Override
+        public RowFile.Frames finish() {
+            return packer.take();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package almanac.engine.upload;
+
+import almanac.engine.port.Scheduler;
+import almanac.engine.storage.ObjectWriter;
+import almanac.format.Address;
+import almanac.format.FileRef;
+import almanac.format.RowFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Gathers frames into row files, and saves each as soon as it is full. Tasks only. */
+final class RowFileWriter implements AutoCloseable {
+    /** Keeps a copy's arrays for hashing a file small, however short the rows. */
+    private static final int MAX_FILE_ROWS = 1 << 20;
+
+    /** Enough to keep three store nodes and their disks busy. More would only queue ahead of other uploads. */
+    private static final int SAVES_AT_ONCE = 6;
+
+    /** However crowded the outbox, less than this isn't worth a file. */
+    private static final int LEAST_FILE_SHARE = 64;
+
+    private final Scheduler scheduler;
+    private final Outbox outbox;
+    private final ObjectWriter objects;
+    private final Consumer<FileRef> onSaved;
+    private final int fileBytes;
+    private final List<RowFile.Frames> gathered = new ArrayList<>();
+    private final List<CompletableFuture<FileRef>> saves = new ArrayList<>();
+    private long heldBackBytes;
+    private int settled;
+    private long recordBytes;
+    private long rows;
+
+    /** Nothing is saved until there are more than {@code heldBackBytes} of records, unless memory is short. */
+    RowFileWriter(
+            Scheduler scheduler,
+            Outbox outbox,
+            ObjectWriter objects,
+            int fileBytes,
+            long heldBackBytes,
+            Consumer<FileRef> onSaved) {
+        this.scheduler = scheduler;
+        this.outbox = outbox;
+        this.objects = objects;
+        this.fileBytes = fileBytes;
+        this.heldBackBytes = heldBackBytes;
+        this.onSaved = onSaved;
+    }
+
+    /** Waits while the store is behind. */
+    void add(RowFile.Frames frames) {
+        if (frames.rows() > 0) {
+            gathered.add(frames);
+            count(frames, 1);
+        }
+        saveWhatIsDue();
+    }
+
+    /** Throws if a save has failed. */
+    void saveWhatIsDue() {
+        settle(SAVES_AT_ONCE);
+        boolean crowded = outbox.isCrowded() && recordBytes > fileBytes / LEAST_FILE_SHARE;
+        if (crowded || recordBytes > heldBackBytes) {
+            heldBackBytes = 0;
+            while (recordBytes >= fileBytes || rows >= MAX_FILE_ROWS || (crowded && rows > 0)) {
+                save();
+            }
+        }
+    }
+
+    /** All the files, in order. If everything was held back, they are inline. */
+    List<FileRef> finish() {
+        List<FileRef> inline = new ArrayList<>();
+        while (rows > 0) {
+            if (heldBackBytes == 0) {
+                save();
+            } else {
+                List<RowFile.Frames> content = takeFile();
+                inline.add(
+                        content.size() == 1
+                                ? RowFile.seal(content)
+                                : scheduler.await(scheduler.compute(() -> RowFile.seal(content))));
+            }
+        }
+        return Stream.concat(saves.stream().map(scheduler::await), inline.stream())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        gathered.forEach(frames -> count(frames, -1));
+        gathered.clear();
+    }
+
+    private void save() {
+        settle(SAVES_AT_ONCE - 1);
+        List<RowFile.Frames> content = takeFile();
+        saves.add(outbox.send(
+                content.stream().mapToLong(RowFile.Frames::packedBytes).sum(), () -> {
+                    FileRef saved = objects.save(
+                            Address.Kind.BASE, scheduler.await(scheduler.compute(() -> RowFile.seal(content))));
+                    onSaved.accept(saved);
+                    return saved;
+                }));
+    }
+
+    private void settle(int unsettled) {
+        while (settled < saves.size()
+                && (saves.size() - settled > unsettled || saves.get(settled).isDone())) {
+            scheduler.await(saves.get(settled++));
+        }
+    }
+
+    private List<RowFile.Frames> takeFile() {
+        List<RowFile.Frames> content = new ArrayList<>();
+        long fewestBytes = recordBytes - fileBytes;
+        long fewestRows = rows - MAX_FILE_ROWS;
+        while (rows > 0 && recordBytes > fewestBytes && rows > fewestRows) {
+            content.add(gathered.removeFirst());
+            count(content.getLast(), -1);
+        }
+        return content;
+    }
+
+    private void count(RowFile.Frames frames, int sign) {
+        recordBytes += (long) sign * frames.recordBytes();
+        rows += (long) sign * frames.rows();
+        outbox.gather((long) sign * frames.packedBytes());
+    }
+}

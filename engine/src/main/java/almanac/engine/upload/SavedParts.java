@@ -1,0 +1,146 @@
+package almanac.engine.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.Cbor;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.RowParser;
+import almanac.engine.rewrite.Replacement;
+import almanac.engine.task.Tasks;
+import almanac.format.Cells;
+import almanac.format.FileRef;
+import almanac.format.RowFile;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Gathers the parts of an upload whose commit was accepted, all in the columns that part 1 gives the table. */
+final class SavedParts {
+    private static final int PARTS_AT_ONCE = 4;
+
+    private final Node node;
+    private final RowParser parser;
+    private final UploadWorkflow workflow;
+    private final Upload upload;
+    private final Table table;
+    private final Map<Integer, Versioned<Part>> records;
+
+    SavedParts(Node node, RowParser parser, UploadWorkflow workflow) {
+        this.node = node;
+        this.parser = parser;
+        this.workflow = workflow;
+        this.upload = workflow.upload();
+        this.table = workflow.checkedTable();
+        this.records = Part.all(node.catalog(), upload.id());
+    }
+
+    Replacement build() {
+        Schema schema = upload.schemaFor(table, columnsOf(1));
+        long print = Cbor.fingerprint(schema);
+        Received[] parts = new Received[upload.progress().parts()];
+        Tasks.forEach(
+                node.scheduler(),
+                parts.length,
+                PARTS_AT_ONCE,
+                index -> parts[index] = inColumns(index + 1, schema, print));
+        return workflow.build(schema, List.of(parts));
+    }
+
+    private List<String> columnsOf(int number) {
+        Part.Parsed parsed = part(number).parsed();
+        if (parsed != null) {
+            return parsed.schema(node.scheduler(), node.files()).columns();
+        }
+        try (Intake intake = unparsed(number)) {
+            return intake.header();
+        }
+    }
+
+    private Received inColumns(int number, Schema schema, long print) {
+        Part.Parsed parsed = part(number).parsed();
+        if (parsed == null) {
+            try (Intake intake = unparsed(number)) {
+                requireSame(schema, intake.header(), number);
+                return workflow.receive(intake, schema);
+            }
+        }
+        if (parsed.schemaPrint() == print) {
+            return parsed.received();
+        }
+        Schema own = parsed.schema(node.scheduler(), node.files());
+        requireSame(schema, own.columns(), number);
+        return reordered(parsed.received(), own, schema, number);
+    }
+
+    /** A part of a new table may have come before part 1, with its columns in another order. */
+    private Received reordered(Received part, Schema from, Schema to, int number) {
+        int[] places = to.columns().stream()
+                .mapToInt(column -> Schema.indexOf(from.columns(), column))
+                .toArray();
+        try (RowFileWriter files = workflow.writer()) {
+            for (FileRef file : part.files()) {
+                byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
+                files.add(node.compute(() -> {
+                    RowFile.Packer packer = new RowFile.Packer();
+                    RowFile.read(file, packed, at -> {
+                        while (at.next()) {
+                            List<String> row = from.row(new String(at.key(), UTF_8), Cells.decode(at.value()));
+                            List<String> cells = new ArrayList<>(
+                                    Arrays.stream(places).mapToObj(row::get).toList());
+                            packer.add(checkedKey(cells.remove(to.keyIndex()), to, number), Cells.encode(cells));
+                        }
+                    });
+                    return packer.take();
+                }));
+            }
+            return new Received(files.finish(), part.rows(), part.lines(), part.totals());
+        }
+    }
+
+    private static byte[] checkedKey(String text, Schema schema, int number) {
+        byte[] key = text.getBytes(UTF_8);
+        if (key.length == 0 || key.length > Limits.KEY_BYTES) {
+            throw ErrorCode.INVALID_CSV
+                    .because("Part " + number + ": a key (column " + Problem.quote(schema.key())
+                            + ") is empty, or over the limit of " + Limits.KEY_BYTES
+                            + " bytes. Mend that row, or pass key= if another column is the key.")
+                    .with("part", number);
+        }
+        return key;
+    }
+
+    private Intake unparsed(int number) {
+        Part part = part(number);
+        return new Intake(
+                node,
+                parser,
+                part.body(node.store(), upload.id()),
+                upload.options().dialectOfPart(part.encoding()),
+                number);
+    }
+
+    private Part part(int number) {
+        Versioned<Part> saved = records.get(number);
+        if (saved == null) {
+            throw UploadWorkflow.overtaken();
+        }
+        return saved.get();
+    }
+
+    private static void requireSame(Schema schema, List<String> header, int part) {
+        if (!schema.hasColumns(header)) {
+            throw ErrorCode.SCHEMA_MISMATCH
+                    .because("Part " + part + " has the columns " + Problem.quote(header) + ", but part 1 has "
+                            + Problem.quote(schema.columns()) + ". Give every part the same header.")
+                    .with("part", part);
+        }
+    }
+}

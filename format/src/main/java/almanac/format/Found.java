@@ -1,0 +1,39 @@
+package almanac.format;
+
+import java.util.Arrays;
+
+/** The cells that a lookup has found so far, end to end. What it reads next is copied behind them, and checked there. */
+final class Found {
+    private static final int FIRST_READ_BYTES = 192;
+
+    private byte[] bytes;
+    private int size;
+
+    Found(int expectedBytes) {
+        bytes = new byte[FIRST_READ_BYTES + expectedBytes];
+    }
+
+    byte[] array() {
+        return bytes;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** The array, at least that long. */
+    byte[] reserve(int end) {
+        if (end > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(end, 2 * size + FIRST_READ_BYTES));
+        }
+        return bytes;
+    }
+
+    /** Moves a span that lies behind the cells to their end, and returns where it is then. */
+    long keep(long span) {
+        int length = KeyedFile.length(span);
+        System.arraycopy(bytes, KeyedFile.start(span), bytes, size, length);
+        size += length;
+        return KeyedFile.span(size - length, length);
+    }
+}

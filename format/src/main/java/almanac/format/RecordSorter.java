@@ -1,0 +1,102 @@
+package almanac.format;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Puts records that are all in memory into key order. Records are added by one thread at a time; then any threads may
+ * each walk slices of their own.
+ */
+public final class RecordSorter {
+    /** Takes one record of each key, in key order. */
+    public interface Visitor {
+        void visit(long hash, Records at);
+    }
+
+    /** Gives the cells of a key that has several records. Their order is that in which they were added. */
+    public interface Choice {
+        byte[] choose(Duplicate rows, byte[] key);
+    }
+
+    private final KeyHash hash;
+    private final int bits;
+    private final Encoder[] slices;
+    private long bytes;
+
+    /** The records are kept apart in slices of so many bits. */
+    public RecordSorter(KeyHash hash, int bits) {
+        this.hash = hash;
+        this.bits = bits;
+        this.slices = new Encoder[1 << bits];
+        Arrays.setAll(slices, _ -> new Encoder());
+    }
+
+    public int bits() {
+        return bits;
+    }
+
+    public long bytes() {
+        return bytes;
+    }
+
+    public void addAll(Records records) {
+        while (records.next()) {
+            records.copyTo(slices[bits == 0 ? 0 : KeyHash.partition(records.hash(hash), bits)]);
+            bytes += records.length();
+        }
+    }
+
+    /** The slice has at most as many bits as the sorter. */
+    public void visit(Slice slice, Choice choice, Visitor visitor) {
+        slice.split(bits).forEach(part -> visit(slices[part.index()], choice, visitor));
+    }
+
+    private void visit(Encoder records, Choice choice, Visitor visitor) {
+        int count = 0;
+        for (Records at = Records.of(records); at.next(); ) {
+            count++;
+        }
+        // Each is as many bits of the hash as fit, in signed order, above where its record starts.
+        int startBits = Integer.SIZE - Integer.numberOfLeadingZeros(records.size());
+        long startMask = (1L << startBits) - 1;
+        long[] order = new long[count];
+        Records all = Records.of(records);
+        for (int row = 0; all.next(); row++) {
+            order[row] = (all.hash(hash) << bits ^ Long.MIN_VALUE) & ~startMask | all.start();
+        }
+        Arrays.sort(order);
+        for (int from = 0, to = 0; from < count; from = to) {
+            while (to < count && (order[to] ^ order[from]) >>> startBits == 0) {
+                to++;
+            }
+            if (to - from == 1) {
+                Records only = recordAt(records, order[from] & startMask);
+                visitor.visit(only.hash(hash), only);
+            } else {
+                visitTied(
+                        Arrays.stream(order, from, to).mapToObj(tied -> recordAt(records, tied & startMask)),
+                        choice,
+                        visitor);
+            }
+        }
+    }
+
+    private void visitTied(Stream<Records> tied, Choice choice, Visitor visitor) {
+        Map<Key, Duplicate> byKey = new TreeMap<>();
+        tied.forEach(at -> byKey.compute(
+                Key.of(hash, at.key()), (_, rows) -> rows == null ? Duplicate.of(at.value()) : rows.and(at.value())));
+        byKey.forEach((key, rows) -> {
+            Encoder chosen = new Encoder();
+            Records.write(key.bytes(), choice.choose(rows, key.bytes()), chosen);
+            visitor.visit(key.hash(), recordAt(chosen, 0));
+        });
+    }
+
+    private static Records recordAt(Encoder records, long start) {
+        Records at = new Records(records.array(), (int) start, records.size());
+        at.next();
+        return at;
+    }
+}

@@ -1,0 +1,219 @@
+package almanac.format;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.function.Consumer;
+
+/**
+ * A {@link RowFile} unpacked, so that one row can be read and checked by itself. Any thread may use it. A mapping can
+ * change under its reader, so each read copies a group, checks the copy, and throws {@link CorruptFileException} if that
+ * fails.
+ *
+ * <pre>
+ * group  check (int); the number of its first row (3 bytes); the length of its records, or 0 for one long record (a
+ *        byte); records; zeros up to a multiple of 4
+ * </pre>
+ */
+public final class RowGroups {
+    static final int ALIGNMENT_BITS = 2;
+    static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    /** Smaller groups take more memory, and larger ones more cache misses. */
+    private static final int MAX_RECORD_BYTES = 120;
+
+    /** The two lengths that start a record. */
+    private static final int MAX_LENGTH_BYTES = 6;
+
+    private static final int BUFFER_BYTES = 256 << 10;
+    private static final Hasher64 CONTENT_HASH = Hashing.komihash5_0();
+
+    private final MemorySegment bytes;
+    private final int salt;
+    private final int rows;
+
+    /** {@code bytes} are what {@link #write} made of that file. */
+    public RowGroups(FileRef file, MemorySegment bytes) {
+        this.bytes = bytes;
+        this.salt = file.checksum();
+        this.rows = file.rows();
+    }
+
+    /** About what {@link #write} makes. */
+    public static long expectedBytes(FileRef file) {
+        long groups = Math.min(file.rows(), file.recordBytes() / (MAX_RECORD_BYTES - 10) + 1);
+        return file.recordBytes() + groups * HEADER_BYTES;
+    }
+
+    /** Unpacks a row file, which starts the array. */
+    public static void write(FileRef file, byte[] packed, Output output) {
+        Writer writer = new Writer(file.checksum(), output);
+        RowFile.read(file, packed, writer::add);
+        writer.flush();
+    }
+
+    private static final class Writer {
+        final int salt;
+        final Output output;
+        byte[] buffer = new byte[BUFFER_BYTES];
+        int size;
+        int written;
+        int row;
+
+        Writer(int salt, Output output) {
+            this.salt = salt;
+            this.output = output;
+        }
+
+        void add(Records frame) {
+            byte[] records = frame.array();
+            int start = 0;
+            int count = 0;
+            while (frame.next()) {
+                if (count > 0 && frame.end() - start > MAX_RECORD_BYTES) {
+                    group(records, start, frame.start() - start, count);
+                    start = frame.start();
+                    count = 0;
+                }
+                count++;
+            }
+            group(records, start, frame.end() - start, count);
+        }
+
+        void flush() {
+            output.write(buffer, size);
+            written += size;
+            size = 0;
+        }
+
+        private void group(byte[] records, int from, int length, int count) {
+            int room = HEADER_BYTES + length + Integer.BYTES;
+            if (size + room > buffer.length) {
+                flush();
+                buffer = room > buffer.length ? new byte[room] : buffer;
+            }
+            FileLayout.INTS.set(buffer, size + Integer.BYTES, row | (length > MAX_RECORD_BYTES ? 0 : length) << 24);
+            System.arraycopy(records, from, buffer, size + HEADER_BYTES, length);
+            FileLayout.INTS.set(buffer, size + HEADER_BYTES + length, 0);
+            FileLayout.INTS.set(buffer, size, check(salt, written + size, buffer, size, HEADER_BYTES + length));
+            size += padded(HEADER_BYTES + length);
+            row += count;
+        }
+    }
+
+    public int rows() {
+        return rows;
+    }
+
+    MemorySegment bytes() {
+        return bytes;
+    }
+
+    /** The length of the group at an offset, with its header and without padding. Only {@link #copy} shows it right. */
+    int groupBytes(int offset) {
+        if (offset < 0 || offset + HEADER_BYTES > bytes.byteSize()) {
+            throw damage();
+        }
+        long length = KeyedFile.byteAt(bytes, offset + HEADER_BYTES - 1) & 0xff;
+        if (length == 0) {
+            byte[] start = new byte[MAX_LENGTH_BYTES + 2];
+            int known = (int) Math.min(MAX_LENGTH_BYTES, bytes.byteSize() - offset - HEADER_BYTES);
+            MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, start, 0, known);
+            length = Records.endOf(start, 0);
+        }
+        if (length <= 0 || offset + HEADER_BYTES + length > bytes.byteSize()) {
+            throw damage();
+        }
+        return (int) (HEADER_BYTES + length);
+    }
+
+    /** Copies a group and checks it. Its records start {@link #HEADER_BYTES} after the position. */
+    void copy(int offset, int groupBytes, byte[] target, int position) {
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, position, groupBytes);
+        if ((int) FileLayout.INTS.get(target, position) != check(salt, offset, target, position, groupBytes)) {
+            throw damage();
+        }
+    }
+
+    /** The number, within its file, of a copied group's first row. */
+    static int firstRow(byte[] group, int position) {
+        return (int) FileLayout.INTS.get(group, position + Integer.BYTES) & 0xffffff;
+    }
+
+    static int padded(int groupBytes) {
+        return groupBytes + (-groupBytes & (1 << ALIGNMENT_BITS) - 1);
+    }
+
+    /** Hands over all its records in order, about a frame's worth at a time, in a buffer that is used again. */
+    public void forEachBatch(Consumer<Records> each) {
+        Encoder batch = new Encoder();
+        for (Cursor at = from(0); at.next(); ) {
+            at.record().copyTo(batch);
+            if (batch.size() >= RowFile.FRAME_BYTES || at.row() + 1 == rows) {
+                each.accept(Records.of(batch));
+                batch.clear();
+            }
+        }
+    }
+
+    /** Walks the rows from the group at an offset on. */
+    public Cursor from(int offset) {
+        return new Cursor(offset);
+    }
+
+    /** One thread at a time. */
+    public final class Cursor {
+        private byte[] group = new byte[HEADER_BYTES + MAX_RECORD_BYTES];
+        private Records records = new Records(group, 0, 0);
+        private int offset;
+        private int nextOffset;
+        private int row = -1;
+
+        private Cursor(int offset) {
+            this.nextOffset = offset;
+        }
+
+        public boolean next() {
+            if (records.next()) {
+                row++;
+                return true;
+            }
+            if (row + 1 == rows) {
+                return false;
+            }
+            offset = nextOffset;
+            int length = groupBytes(offset);
+            group = group.length >= length ? group : new byte[length + length / 4];
+            copy(offset, length, group, 0);
+            nextOffset += padded(length);
+            row = firstRow(group, 0);
+            records = new Records(group, HEADER_BYTES, length);
+            return records.next();
+        }
+
+        /** At the current row. */
+        public Records record() {
+            return records;
+        }
+
+        /** Its number within the file. */
+        public int row() {
+            return row;
+        }
+
+        /** That of its group. */
+        int offset() {
+            return offset;
+        }
+    }
+
+    private static int check(int salt, int offset, byte[] group, int position, int groupBytes) {
+        long content = CONTENT_HASH.hashBytesToLong(group, position + Integer.BYTES, groupBytes - Integer.BYTES);
+        return salt ^ FileLayout.mix(content, offset);
+    }
+
+    private static CorruptFileException damage() {
+        return new CorruptFileException("a group of rows fails its check");
+    }
+}

@@ -1,0 +1,71 @@
+package almanac.server.parse;
+
+import almanac.engine.port.LineNumbers;
+import almanac.engine.port.RowParser;
+import almanac.format.RowFile;
+import almanac.server.csv.RowReader;
+import almanac.server.csv.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns chunks of CSV into records, a frame's worth at a time. Each thread has its own, and uses its buffers again. */
+final class ChunkParser {
+    /** A chunk whose rows take more than one line this often has the lines of only its first rows. */
+    private static final int MAX_JUMPS = 1024;
+
+    /** Its rows' lines are counted from the chunk's start. */
+    record Parsed<T>(RowParser.Chunk<T> chunk, int lines) {}
+
+    private byte[] text = new byte[0];
+    private byte[] records = new byte[2 * RowFile.FRAME_BYTES];
+
+    <T> Parsed<T> parse(List<Slice> chunk, RowReader.Columns columns, RowParser.Handler<T> handler) {
+        int length = join(chunk);
+        RowReader reader = new RowReader(columns, text, length);
+        List<LineNumbers.Jump> jumps = new ArrayList<>();
+        int rowsWithLines = Integer.MAX_VALUE;
+        int rows = 0;
+        int handedOver = 0;
+        int position = 0;
+        for (int expectedLine = -1; reader.next(); expectedLine++) {
+            if (reader.linesBeforeRow() != expectedLine) {
+                expectedLine = reader.linesBeforeRow();
+                if (jumps.size() < MAX_JUMPS) {
+                    jumps.add(new LineNumbers.Jump(rows, expectedLine));
+                } else {
+                    rowsWithLines = Math.min(rowsWithLines, rows);
+                }
+            }
+            if (records.length - position < reader.roomNeeded()) {
+                records = Arrays.copyOf(records, RowFile.FRAME_BYTES + reader.roomNeeded());
+            }
+            position = reader.write(records, position);
+            rows++;
+            if (position >= RowFile.FRAME_BYTES) {
+                handler.accept(records, position, rows - handedOver);
+                handedOver = rows;
+                position = 0;
+            }
+        }
+        if (position > 0) {
+            handler.accept(records, position, rows - handedOver);
+        }
+        LineNumbers lines = new LineNumbers(jumps, Math.min(rows, rowsWithLines));
+        return new Parsed<>(new RowParser.Chunk<>(handler.finish(), rows, lines), reader.lines());
+    }
+
+    /** The scanner needs one array that it may change. */
+    private int join(List<Slice> chunk) {
+        int length = chunk.stream().mapToInt(Slice::length).sum();
+        if (text.length < length + RowReader.PADDING_BYTES) {
+            text = new byte[length + length / 8 + RowReader.PADDING_BYTES];
+        }
+        int position = 0;
+        for (Slice slice : chunk) {
+            System.arraycopy(slice.array(), slice.from(), text, position, slice.length());
+            position += slice.length();
+        }
+        return length;
+    }
+}

@@ -1,0 +1,48 @@
+package almanac.server.parse;
+
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** A parser's threads, in pools that don't queue behind each other. {@link TextMemory} bounds what is queued. */
+final class Lanes implements AutoCloseable {
+
+    /** All the work of small uploads. */
+    final ExecutorService quick;
+    /** The serial part of each large upload: unzipping, the digest and cutting. */
+    final ExecutorService reading;
+    /** Parsing and packing. */
+    final ExecutorService bulk;
+
+    final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, named("timer"));
+
+    Lanes(int threads) {
+        quick = pool("quick", Math.max(2, threads / 4));
+        reading = pool("reading", threads);
+        bulk = pool("bulk", threads);
+        timer.setRemoveOnCancelPolicy(true);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        List.of(quick, reading, bulk).forEach(ExecutorService::shutdown);
+    }
+
+    private static ExecutorService pool(String name, int threads) {
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), named(name));
+        // Only a closed pool rejects, and sources may still be closed after it.
+        pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    private static ThreadFactory named(String name) {
+        return Thread.ofPlatform().daemon().name("parse-" + name + "-", 1).factory();
+    }
+}

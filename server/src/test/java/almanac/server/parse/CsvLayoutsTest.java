@@ -1,0 +1,227 @@
+package almanac.server.parse;
+
+import static almanac.server.parse.Uploads.body;
+import static almanac.server.parse.Uploads.refusal;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.Encoding;
+import almanac.engine.port.RowParser.Dialect;
+import almanac.engine.upload.Duplicates;
+import almanac.server.http.CsvRequest;
+import almanac.server.parse.Uploads.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table is written as its header and its sorted rows, with {@code /} between rows and {@code ¦} between cells. */
+class CsvLayoutsTest {
+    private ParallelRowParser parser;
+
+    @BeforeEach
+    void start() {
+        parser = new ParallelRowParser(2, 4 << 20);
+    }
+
+    @AfterEach
+    void stop() {
+        parser.close();
+    }
+
+    static Stream<Arguments> plain() {
+        return Stream.of(
+                arguments("#TYPE System.Diagnostics.Process\r\n\"k\",\"v\"\r\n\"a\",\"1\"\r\n", "k¦v/a¦1"),
+                arguments("k,v\na,1\nk,v\nk,v\r\nb,2\nk,v", "k¦v/a¦1/b¦2"),
+                arguments("\uFEFF\"k\";\"v\"\na;1\n\uFEFF\"k\";\"v\"\nb;2\n", "k¦v/a¦1/b¦2"),
+                arguments("key,v\n---,-\na,1\n\n(1 rows affected)\nkey,v\n---,-\n\n(0 rows affected)\n", "key¦v/a¦1"),
+                arguments("host\n----\n\n(0 rows affected)\n\nCompletion time: 2026-03-03T10:00:00\n", "host"),
+                arguments("k|v\na|1\n(1 row)\n", "k¦v/a¦1"),
+                arguments("k,v\na,1\n\n1 row selected.\n", "k¦v/a¦1"),
+                arguments("Hosts\nMarch\n\nk;v\na;1\n", "k¦v/a¦1"),
+                arguments("k,v\n\nweb-01,x\nweb-02,y\n", "k¦v/web-01¦x/web-02¦y"),
+                arguments("k,v\n\na,x\n\nb,y\n", "k¦v/a¦x/b¦y"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("plain")
+    void whatIsPlainIsReadUnasked(String file, String table) {
+        assertReads(file, "", table);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "#ip,reason\n192.0.2.1,spam\n",
+                "#,name\n1,x\n",
+                "# of items,name\n1,x\n2,y\n",
+                "#color,name\n#000,black\n#fff,white\n",
+                "#color\n#000\n#fff\n",
+                "#ip\n192.0.2.1\n",
+                "ip\n# note\n192.0.2.1\n",
+                "country,2019\nNL,17\n",
+                "quantile,0.5,0.9\nget,1,2\n",
+                "0,1,2\n5,6,7\n",
+                "user.name,host.id\nann.lee,a.b\n",
+                "[id],<b>\n1,<html>\n",
+                "k,v\n-,-\na,1\n",
+                "k,v\n(3 rows affected),x\n---,---\nk,other\nv,k\n",
+                "k\n(3 rows)\n---\nz\n",
+                "k,v\n a, 1\na , 2\nbcd, 3\n",
+                "k,v\na,C:\\\nb,\\n\n",
+                "ORC,PAR1\nBZh9,x\n"
+            })
+    void wellFormedFilesThatResembleOthersComeBackAsWritten(String file) {
+        assertReads(file, "", file.strip().replace(',', '¦').replace('\n', '/'));
+    }
+
+    /** Each file, the line and a word of its refusal, and an option that the refusal names with what it then gives. */
+    static Stream<Arguments> inDoubt() {
+        return Stream.of(
+                arguments("1,a.com\n2,b.com\n", 1, "header", "columns=n,site", "n¦site/1¦a.com/2¦b.com"),
+                arguments("1,a.com\n2,b.com\n", 1, "header", "skip_lines=0", "1¦a.com/2¦b.com"),
+                arguments("a.com\nb.ninja\n", 1, "a domain", "columns=site", "site/a.com/b.ninja"),
+                arguments("2001:db8::1\n", 1, "an address", "columns=ip", "ip/2001:db8::1"),
+                arguments("ann;30\nbob;25\n", 1, "a number", "columns=k,v", "k¦v/ann¦30/bob¦25"),
+                arguments("\"1\",\"US\"\n\"2\",\"NL\"\n", 1, "header", "columns=k,v", "k¦v/1¦US/2¦NL"),
+                arguments("# Hosts\r#\nk;v\n# \"x\na;1\n", 1, "comment", "comment=#", "k¦v/a¦1"),
+                arguments("# On Monday, 3 March\nk,v\na,x\n", 1, "comment", "comment=#", "k¦v/a¦x"),
+                arguments("#Blocked\nip\n192.0.2.1\n", 1, "comment", "comment=#", "ip/192.0.2.1"),
+                arguments("// Hosts\nk,v\n/a,\"\n//\"\n/,2", 1, "comment", "comment=//", "k¦v//¦2//a¦\n//"),
+                arguments("# hosts\n1\n", 1, "comment", "skip_lines=0", "# hosts/1"),
+                arguments("k,v\na,1\n# end\n", 3, "comment", "comment=#", "k¦v/a¦1"),
+                arguments("Prices,March\n\nsku,price\na,1\n", 3, "title", "skip_lines=2", "sku¦price/a¦1"),
+                arguments("k,v\n\nann,red\nbob,blue\n", 3, "title", "skip_lines=0", "k¦v/ann¦red/bob¦blue"),
+                arguments("A,B\nby,me\n,\nk,v\na,1\nb,2\n", 4, "title", "skip_lines=3", "k¦v/a¦1/b¦2"),
+                arguments("Hosts\nk,v\na,1\n", 2, "title", "skip_lines=1", "k¦v/a¦1"),
+                arguments("tag\nred\n\na|b\nc|d\n", 4, "single", "delimiter=comma", "tag/a|b/c|d/red"),
+                arguments("ip\na\nip\nb\n", 3, "header", "report_lines=skip", "ip/a/b"),
+                arguments("ip\na\nip\nb\n", 3, "header", "report_lines=keep", "ip/a/b/ip"),
+                arguments("ip\n(0 rows)\n\n", 2, "(0 rows)", "report_lines=skip", "ip"),
+                arguments("ip\r\na\r\n(1 row)", 3, "(1 row)", "report_lines=keep", "ip/(1 row)/a"),
+                arguments("k,v\n---,---\na,1\n", 2, "dashes", "report_lines=skip", "k¦v/a¦1"),
+                arguments("k,v\n---,---\na,1\n", 2, "dashes", "report_lines=keep", "k¦v/---¦---/a¦1"),
+                arguments("k, v\na, 1\n", 2, "spaces", "trim=true", "k¦v/a¦1"),
+                arguments("k, v\na, 1\n", 2, "spaces", "trim=false", "k¦v/a¦ 1"),
+                arguments("k,v\nabc,1\nd  ,2\n", 3, "spaces", "trim=true", "k¦v/abc¦1/d¦2"),
+                arguments(" k | v \n---+---\n a | 1\n(1 row)\n", 3, "spaces", "trim=true", "k¦v/a¦1"),
+                arguments("k,v\na, \" x \"\n", 2, "spaces", "trim=true", "k¦v/a¦ x "),
+                arguments("k,v\na, \"x,y\"\n", 2, "space", "trim=true", "k¦v/a¦x,y"),
+                arguments("\"k\" ,v\na,1\n", 1, "spaces", "trim=true", "k¦v/a¦1"),
+                arguments("k,v\na,\"\\\"x\\\\\\\"\\N\"\n", 2, "backslash", "escape=backslash", "k¦v/a¦\"x\\\"\\N"),
+                arguments("k|v\na|x\\|y\\\nz\n", 2, "backslash", "escape=backslash", "k¦v/a¦x|y\nz"),
+                arguments("k\tv\na\t\"Up\" II\nb\t\"\n", 2, "quote", "quote=none", "k¦v/a¦\"Up\" II/b¦\""),
+                arguments("\"k;v\"\n\"a;1\"\n", 1, "quotes", "delimiter=comma", "k;v/a;1"),
+                arguments("<html>\n<p>\n", 1, "HTML", "skip_lines=0", "<html>/<p>"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("inDoubt")
+    void whatIsInDoubtIsRefusedWithTheOptionThatSettlesIt(
+            String file, long line, String cause, String option, String table) {
+        for (int pieceBytes : new int[] {1, 1000}) {
+            AlmanacException refusal = refusal(() -> read(file.getBytes(UTF_8), "", pieceBytes));
+            assertThat(refusal.problem().details()).containsEntry("line", line);
+            assertThat(refusal).hasMessageContainingAll(cause, option.startsWith("columns") ? "columns=" : option);
+        }
+        assertReads(file, option, table);
+    }
+
+    static Stream<Arguments> otherFormats() {
+        return Stream.of(
+                arguments("\n<!doctype HTML>\n<html lang=\"en\">", "HTML"),
+                arguments("<?xml version=\"1.0\"?>\n<Error>\n", "XML"),
+                arguments("{\"error\": \"denied\"}", "JSON"),
+                arguments("{\"k\":1}\n{\"k\":2}\n", "JSON Lines"),
+                arguments("[\n  {\n    \"k\": 1\n  }\n]\n", "JSON"),
+                arguments("------x\r\nContent-Disposition: form-data\r\n\r\nk\r\na\r\n------x--\r\n", "curl -F"),
+                arguments("PAR1\025\004\025", "Parquet"),
+                arguments("(\265/\375\0", "Content-Encoding: zstd"),
+                arguments("BZh91AY&SY\n", "bzip2"),
+                arguments("\3757zXZ\0\0", "xz"),
+                arguments("\320\317\021\340\241", ".xls"),
+                arguments("a.csv" + "\0".repeat(252) + "ustar", "tar"));
+    }
+
+    @ParameterizedTest(name = "{1}")
+    @MethodSource("otherFormats")
+    void anotherFormatIsNamed(String bytes, String name) {
+        for (String options : List.of("", "columns=k", "charset=latin1")) {
+            assertThat(refusal(() -> read(bytes.getBytes(ISO_8859_1), options, 1)))
+                    .hasMessageContaining(name);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"columns=", "columns=a,A", "columns=a,,b", "columns=a\nb", "comment=", "comment=\""})
+    void badOptionsAreRefused(String option) {
+        assertThat(refusal(() -> read("k\n".getBytes(UTF_8), option, 9)).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void optionsWorkTogetherAndKeepTheFilesLineNumbers() {
+        String file = "\"Feed\n# k,v\r a , \"x\\\"\n#\" \n";
+        String options = "skip_lines=1&comment=#&columns=k,v&trim=true&escape=backslash";
+        assertReads(file, options, "k¦v/a¦x\"\n#");
+        for (String flaw : List.of("b", "b,\"x", "b,\"x\" \"", "b," + "x".repeat(3 << 20))) {
+            byte[] flawed = (file + "#\r#\n" + flaw).getBytes(UTF_8);
+            assertThat(refusal(() -> read(flawed, options, 5000)).problem().details())
+                    .containsEntry("line", 7L);
+        }
+    }
+
+    @Test
+    void aLargeFileInAnotherSyntaxReadsAlikeHoweverItIsCut() {
+        Random random = new Random(1);
+        List<String> atoms = List.of("a", " ", "\"", "\\", ",", "\n", "\r\n", "#", "é");
+        Map<String, List<String>> rows = new HashMap<>();
+        StringBuilder file = new StringBuilder("k , v\n");
+        for (int row = 0; row < 30_000; row++) {
+            String value = random.ints(6, 0, atoms.size()).mapToObj(atoms::get).collect(Collectors.joining());
+            rows.put("r" + row, List.of(value));
+            String escaped = value.replace("\\", "\\\\").replace("\"", "\\\"");
+            file.append(" r" + row + " , \"" + escaped + "\" \n" + (row % 7 == 0 ? "# it's \"\nk , v\n" : ""));
+        }
+        for (int pieceBytes : new int[] {7, 40_001, 1 << 22}) {
+            assertThat(read(file.toString().getBytes(UTF_8), "trim=true&escape=backslash&comment=#", pieceBytes))
+                    .isEqualTo(new Table(List.of("k", "v"), rows));
+        }
+    }
+
+    private void assertReads(String file, String options, String expected) {
+        for (int pieceBytes : new int[] {1, 1000}) {
+            Table table = read(file.getBytes(UTF_8), options, pieceBytes);
+            Stream<String> rows = table.rows().keySet().stream()
+                    .sorted()
+                    .map(key -> key
+                            + table.rows().get(key).stream()
+                                    .map(cell -> "¦" + cell)
+                                    .collect(Collectors.joining()));
+            assertThat(String.join("¦", table.columns())
+                            + rows.map(row -> "/" + row).collect(Collectors.joining()))
+                    .isEqualTo(expected);
+        }
+    }
+
+    private Table read(byte[] file, String options, int pieceBytes) {
+        Map<String, String> query = Stream.of(options.split("&"))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        Dialect dialect = CsvRequest.dialect(query, Encoding.Compression.NONE);
+        return Uploads.table(parser, body(file, () -> pieceBytes), dialect, Duplicates.REFUSE);
+    }
+}
