@@ -30,3 +30,6 @@ leader and a member is away. Otherwise a disk that takes a snapshot but no log w
 
 On a shared, loaded machine. The script that stuck 5 times of 5 passed 3 times of 3, each write within its 8 s. `PointerDiskErrorTest` has the vote and
 the log. In the two tests of a leader with a stalled disk, which wins its elections again, the watch now also restarts sound members once. That does no harm, and no good.
+
+The checker's first runs, at a load of ten times the cores, showed two mistakes. A new run inherited the stalled time of the one before, and was restarted
+80 ms after it began. And the first election of a cold JVM took longer than ten election times, so it now gets thirty.

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 final class ProgressWatch {
     private static final int ELECTIONS_WITHOUT_LEADER = 10;
 
-    /** Longer, since a disk that is only slow for a moment looks the same. */
-    private static final int ELECTIONS_WITH_LEADER = 30;
+    /** Longer, since a disk that is slow for a moment looks the same, and so does the first election of a cold process. */
+    private static final int ELECTIONS_OTHERWISE = 30;
 
     private static final int MOST_DOUBLINGS = 4;
 
@@ -19,6 +19,7 @@ final class ProgressWatch {
     private long checkedAtNanos = System.nanoTime();
     private long stalledNanos;
     private int doublings;
+    private boolean hasSeenLeader;
 
     ProgressWatch(RaftSettings settings) {
         electionNanos = TimeUnit.MILLISECONDS.toNanos(settings.electionMillis());
@@ -36,6 +37,7 @@ final class ProgressWatch {
         // A pause of this process is no time in which it could have got on.
         long passedNanos = Math.min(now - checkedAtNanos, 2 * electionNanos);
         checkedAtNanos = now;
+        hasSeenLeader |= census.leader().isPresent();
         Position position = census.self().position();
         if (!position.equals(applied)) {
             applied = position;
@@ -48,7 +50,7 @@ final class ProgressWatch {
                         .map(leader -> leader.position().isAfter(position))
                         .orElse(true);
         stalledNanos = hasWork && census.selfIsInRunningQuorum() ? stalledNanos + passedNanos : 0;
-        int elections = census.leader().isPresent() ? ELECTIONS_WITH_LEADER : ELECTIONS_WITHOUT_LEADER;
+        int elections = hasSeenLeader && census.leader().isEmpty() ? ELECTIONS_WITHOUT_LEADER : ELECTIONS_OTHERWISE;
         if (stalledNanos < (elections * electionNanos) << doublings) {
             return false;
         }
