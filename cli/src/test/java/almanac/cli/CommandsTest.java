@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.Installation.Result;
 import almanac.cli.terminal.Exit;
+import almanac.client.Edit;
+import almanac.client.Table;
 import java.nio.file.Files;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -38,6 +42,64 @@ class CommandsTest {
 
         almanac.ok("delete acme/edits '@größe/1 %'");
         almanac.run("get acme/edits '@größe/1 %'").expect(Exit.NOT_FOUND);
+    }
+
+    @Test
+    void aLocaleThatIsMissingGarblesNothing() throws Exception {
+        almanac.ok("table create acme/cities city team");
+        Map<String, String> missing = Map.of("LANG", "xx_XX.UTF-8");
+        Map<String, String> partly = Map.of("LANG", "C.UTF-8", "LC_TIME", "xx_XX.UTF-8");
+        almanac.start(missing, "put acme/cities Köln team=Süd\uFFFD").finish().expect(Exit.OK);
+        almanac.start(partly, "export acme/cities -o städte.csv").finish().expect(Exit.OK);
+        assertThat(almanac.run("put acme/cities $'K\\xf6ln'").expect(Exit.USAGE).err())
+                .contains("argument 3", "UTF-8");
+        assertThat(almanac.ok("export acme/cities").out().lines()).containsExactly("city,team", "Köln,Süd\uFFFD");
+    }
+
+    @Test
+    void changesNeverEndsInsideACommitAndLostOutputFails() throws Exception {
+        almanac.ok("table create acme/followed sku");
+        Table table = cluster.client().table("acme/followed");
+        table.edit(IntStream.range(0, 150)
+                .mapToObj(row -> Edit.put("k" + row, Map.of()))
+                .toList());
+        table.delete("k0");
+        JsonNode first = almanac.ok("changes acme/followed --after 1 --json").json();
+        assertThat(first.required("changes")).hasSize(150);
+        assertThat(first.required("version").asLong()).isEqualTo(2);
+        assertThat(first.required("more").asBoolean()).isTrue();
+        assertThat(almanac.run("changes acme/followed --after 2 > /dev/full")
+                        .expect(Exit.FAILED)
+                        .err())
+                .contains("could not be written");
+    }
+
+    @Test
+    void aClashIsToldListedAndCleared() throws Exception {
+        almanac.write("monday.csv", "sku,price\na,1\nb,2\nc,3\n");
+        almanac.write("tuesday.csv", "id,cost\na,10\nb,20\nc,3\n");
+        assertThat(almanac.ok("upload acme/clash monday.csv").out()).contains("Key: sku. Columns: sku, price.");
+        Table table = cluster.client().table("acme/clash");
+        table.patch("a", Map.of("price", "11"));
+        table.patch("b", Map.of("price", "22"));
+        table.delete("c");
+        assertThat(almanac.ok("upload acme/clash tuesday.csv --rename sku:id --rename price:cost --expect-rows 3")
+                        .out())
+                .contains(
+                        "In 2 rows an edit clashed",
+                        "was kept",
+                        "almanac edits acme/clash --clashes",
+                        "--on-clash file");
+        assertThat(almanac.ok("edits acme/clash --clashes").out())
+                .containsPattern("a +cost +11 +10 +2 +yes")
+                .hasLineCount(3);
+
+        almanac.ok("clear acme/clash a");
+        almanac.ok("table set acme/clash --on-clash file --settle-hours 0.5 --allow-shrink true");
+        assertThat(almanac.ok("upload acme/clash tuesday.csv").out()).contains("In 1 row an edit", "value was taken");
+        assertThat(almanac.ok("clear acme/clash --all").out()).contains("1 row");
+        assertThat(almanac.ok("export acme/clash").out().lines())
+                .containsExactlyInAnyOrder("id,cost", "a,10", "b,20", "c,3");
     }
 
     @Test

@@ -76,6 +76,10 @@ record Installation(Path home) {
 
     /** @param arguments as typed into a shell after {@code almanac}, with its quoting, redirections and pipes */
     Running start(String arguments) throws IOException {
+        return start(Map.of(), arguments);
+    }
+
+    Running start(Map<String, String> variables, String arguments) throws IOException {
         // In a file, since this JVM's locale may have no way to pass text beyond ASCII as an argument.
         Path script = Files.writeString(temporary(), "exec bin/almanac " + arguments);
         Path out = temporary();
@@ -90,6 +94,7 @@ record Installation(Path home) {
         environment.put("JAVA_HOME", System.getProperty("java.home"));
         environment.put("XDG_STATE_HOME", home.resolve("state").toString());
         environment.put("ALMANAC_CLI_JAVA_OPTIONS", "-Djava.io.tmpdir=" + home.resolve("tmp"));
+        environment.putAll(variables);
         return new Running(builder.start(), out, err);
     }
 

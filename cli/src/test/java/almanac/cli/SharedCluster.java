@@ -3,9 +3,11 @@ package almanac.cli;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
+import almanac.client.Almanac;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -27,6 +29,12 @@ record SharedCluster(Installation almanac, LocalCluster nodes) implements AutoCl
                     .getStore(ExtensionContext.Namespace.GLOBAL)
                     .computeIfAbsent(SharedCluster.class, _ -> start());
         }
+    }
+
+    /** The admin's client, for steps that a test doesn't need a command for. */
+    Almanac client() {
+        return Almanac.connect(
+                List.of(nodes.config().node("serve-1").url()), nodes.config().adminToken());
     }
 
     private static SharedCluster start() {

@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.Installation.Result;
 import almanac.cli.Installation.Running;
 import almanac.cli.terminal.Exit;
+import almanac.client.Csv;
+import almanac.client.Table;
+import almanac.client.UploadOptions;
 import com.github.luben.zstd.Zstd;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -108,6 +115,37 @@ class UploadTest {
             assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
             assertThat(result.required("rebased_edits").asLong()).isEqualTo(1);
             assertThat(almanac.ok("get acme/resumed k5 k6 --column note").out()).isEqualTo("meanwhile\n" + NOTE + "\n");
+        }
+    }
+
+    @Test
+    void anInterruptedRunsCommitCountsOnlyUntilTheTableIsReplaced() throws Exception {
+        almanac.write("stale.csv", FILE);
+        Table table = cluster.client().table("acme/stale");
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = interrupt(valve, "acme/stale stale.csv");
+            valve.allow(Long.MAX_VALUE);
+            // With its bookmark put back, a run that ended is as one that was killed after its commit.
+            Map<Path, String> bookmarks = new HashMap<>();
+            try (Stream<Path> files = Files.list(almanac.home().resolve("state/almanac/uploads-1"))) {
+                for (Path bookmark : files.toList()) {
+                    bookmarks.put(bookmark, Files.readString(bookmark));
+                }
+            }
+            Callable<Long> again = () -> {
+                for (Map.Entry<Path, String> bookmark : bookmarks.entrySet()) {
+                    Files.writeString(bookmark.getKey(), bookmark.getValue());
+                }
+                return almanac.ok(upload).json().required("version").asLong();
+            };
+            assertThat(again.call()).isEqualTo(1);
+            table.delete("k0");
+            assertThat(again.call()).isEqualTo(1);
+            table.replace(Csv.of("sku,note\nk1,wrong\n"), UploadOptions.DEFAULT.allowShrink(true));
+            assertThat(again.call()).isEqualTo(4);
+            table.drop();
+            assertThat(again.call()).isEqualTo(6);
+            assertThat(table.get("k1").row()).contains(Map.of("sku", "k1", "note", NOTE));
         }
     }
 

@@ -1,6 +1,7 @@
 package almanac.engine.upload;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.port.Body;
 import almanac.engine.port.RowParser;
@@ -39,7 +40,8 @@ final class Intake implements AutoCloseable {
         try {
             return node.await(digesting());
         } catch (AlmanacException e) {
-            if (!e.code().isRefusal()) {
+            // A body that was damaged on its way is as good as cut short.
+            if (!e.code().isRefusal() || e.code() == ErrorCode.DIGEST_MISMATCH) {
                 throw e;
             }
             return "";

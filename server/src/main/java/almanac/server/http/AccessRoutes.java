@@ -59,11 +59,11 @@ final class AccessRoutes {
     }
 
     private CompletableFuture<Reply> listTenants(Exchange exchange) {
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         return exchange.run(
                 () -> engine.tenants().list(cursor, limit),
-                page -> Reply.page("tenants", page, name -> Map.of("name", name)));
+                page -> exchange.page("tenants", page, name -> Map.of("name", name)));
     }
 
     private CompletableFuture<Reply> createTenant(Exchange exchange) {
@@ -90,12 +90,12 @@ final class AccessRoutes {
     }
 
     private CompletableFuture<Reply> listTokens(Exchange exchange, @Nullable String tenant) {
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         boolean all = exchange.options().flag("all", false);
         return exchange.run(
                 () -> tokensOf(tenant).list(grant -> all || Objects.equals(grant.tenant(), tenant), cursor, limit),
-                page -> Reply.page("tokens", page, AccessRoutes::listed));
+                page -> exchange.page("tokens", page, AccessRoutes::listed));
     }
 
     private CompletableFuture<Reply> resume(Exchange exchange) {

@@ -35,7 +35,7 @@ public final class CsvRequest {
             throw ErrorCode.INVALID_REQUEST.because(
                     "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
         }
-        return new StreamedBody(exchange);
+        return exchange.file();
     }
 
     static Encoding encoding(Exchange exchange) {

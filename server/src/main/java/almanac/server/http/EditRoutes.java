@@ -10,7 +10,6 @@ import almanac.server.config.Roster;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -55,17 +54,6 @@ final class EditRoutes {
         return exchange.segments.size() == ROW_SEGMENTS
                 ? exchange.path("{key}")
                 : exchange.options().requiredText("key");
-    }
-
-    /** A condition that would be ignored is a guard that is silently off. */
-    static void refuseMisplacedCondition(Route route, HttpServerRequest request) {
-        MultiMap headers = request.headers();
-        if (!route.path().equals(ROW)
-                && !route.path().equals(ROW_BY_OPTION)
-                && (headers.contains(HttpHeaders.IF_MATCH) || headers.contains(HttpHeaders.IF_NONE_MATCH))) {
-            throw ErrorCode.UNKNOWN_OPTION.because(
-                    "If-Match and If-None-Match apply only to an edit of one row. For an upload, declare a base.");
-        }
     }
 
     private CompletableFuture<Reply> write(Exchange exchange, Edit.Op op) {

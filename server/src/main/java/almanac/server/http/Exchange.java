@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
+import almanac.engine.Page;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.admit.Charge;
+import almanac.engine.port.Body;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -111,6 +113,28 @@ final class Exchange {
         return options;
     }
 
+    /** The place in this listing that the request's cursor names, or null for the first page. */
+    @Nullable
+    String cursor() {
+        return cursors().open(options.text("cursor"));
+    }
+
+    /** The cursor that leads to a place in this listing. */
+    @Nullable
+    String cursorTo(@Nullable String place) {
+        return cursors().seal(place);
+    }
+
+    <T> Reply page(String name, Page<T> page, Function<T, ?> item) {
+        return Reply.json(
+                Reply.fields(name, page.items().stream().map(item).toList(), "next_cursor", cursorTo(page.next())));
+    }
+
+    private Cursors cursors() {
+        List<String> path = segments.stream().map(StrictText::percentDecoded).toList();
+        return new Cursors(path + " " + options.flag("clashes", false));
+    }
+
     Grant grant() {
         return requireNonNull(grant);
     }
@@ -156,15 +180,16 @@ final class Exchange {
 
     /** Reads the body as JSON. {@code handler} runs on the event loop if the body is small, and else on a worker. */
     CompletableFuture<Reply> withJson(Function<@Nullable Object, CompletableFuture<Reply>> handler) {
+        BodyDigests digests = BodyDigests.of(request.headers());
         return JsonBody.read(this)
                 .thenCompose(body -> body.length() <= LIGHT_JSON_BYTES
-                        ? handler.apply(StrictJson.parse(body.join()))
-                        : capacity.run(() -> parseHeavy(body, handler)).thenCompose(reply -> reply));
+                        ? handler.apply(StrictJson.parse(digests.checked(body.join())))
+                        : capacity.run(() -> parseHeavy(body, digests, handler)).thenCompose(reply -> reply));
     }
 
     private CompletableFuture<Reply> parseHeavy(
-            JsonBody body, Function<@Nullable Object, CompletableFuture<Reply>> handler) {
-        byte[] bytes = capacity.compute(body::join);
+            JsonBody body, BodyDigests digests, Function<@Nullable Object, CompletableFuture<Reply>> handler) {
+        byte[] bytes = capacity.compute(() -> digests.checked(body.join()));
         long more = capacity.compute(() -> StrictJson.bytesToHold(bytes)) - body.chargedBytes();
         if (more > 0) {
             charge().await(more);
@@ -172,6 +197,12 @@ final class Exchange {
             charge().giveBack(-more);
         }
         return capacity.compute(() -> handler.apply(StrictJson.parse(bytes)));
+    }
+
+    /** The body of an upload or a part. */
+    Body file() {
+        BodyDigests digests = BodyDigests.of(request.headers());
+        return CheckedBody.of(new StreamedBody(this), digests, capacity.workers());
     }
 
     /** Reads a body that is a JSON object, whose fields are among {@code known}. */

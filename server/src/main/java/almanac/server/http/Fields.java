@@ -194,12 +194,6 @@ final class Fields {
         return text("limit") == null ? DEFAULT_PAGE_ITEMS : (int) requiredNumber("limit", 1, MAX_PAGE_ITEMS);
     }
 
-    @Nullable
-    String pageCursor() {
-        String cursor = text("cursor");
-        return "".equals(cursor) ? null : cursor;
-    }
-
     private static String cell(@Nullable Object value) {
         return switch (value) {
             case null -> "";

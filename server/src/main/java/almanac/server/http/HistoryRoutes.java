@@ -58,16 +58,17 @@ final class HistoryRoutes {
 
     private CompletableFuture<Reply> commits(Exchange exchange) {
         TableName table = exchange.table();
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         return exchange.run(
-                () -> engine.reads().commits(table, cursor, limit), page -> Reply.page("commits", page, this::commit));
+                () -> engine.reads().commits(table, cursor, limit),
+                page -> exchange.page("commits", page, this::commit));
     }
 
     private CompletableFuture<Reply> changes(Exchange exchange) {
         TableName table = exchange.table();
         Fields options = exchange.options();
-        String cursor = options.pageCursor();
+        String cursor = exchange.cursor();
         long after = cursor == null ? options.number("after", 0) : Page.numbers(cursor, 1)[0];
         int limit = options.pageLimit();
         long waitMillis = Math.min(options.number("wait_ms", 0), MAX_POLL_MILLIS);
@@ -76,21 +77,21 @@ final class HistoryRoutes {
                     "changes",
                     found.changes().stream().map(HistoryRoutes::change).toList());
             reply.put("version", found.through());
-            reply.put("next_cursor", found.more() ? Page.cursor(found.through()) : null);
+            reply.put("next_cursor", found.more() ? exchange.cursorTo(Page.cursor(found.through())) : null);
             return Reply.json(reply);
         });
     }
 
     private CompletableFuture<Reply> rows(Exchange exchange) {
         TableName table = exchange.table();
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         return exchange.run(() -> engine.reads().rows(table, cursor, limit), page -> {
             Map<String, Object> reply =
                     fields("version", page.version(), "key", page.schema().key());
             reply.put("columns", page.schema().columns());
             reply.put("rows", page.rows().items());
-            reply.put("next_cursor", page.rows().next());
+            reply.put("next_cursor", exchange.cursorTo(page.rows().next()));
             return Reply.json(reply);
         });
     }
@@ -98,11 +99,11 @@ final class HistoryRoutes {
     private CompletableFuture<Reply> heldEdits(Exchange exchange) {
         TableName table = exchange.table();
         boolean onlyClashes = exchange.options().flag("clashes", false);
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         return exchange.run(
                 () -> engine.reads().heldEdits(table, onlyClashes, cursor, limit),
-                page -> Reply.page("edits", page, HistoryRoutes::heldEdit));
+                page -> exchange.page("edits", page, HistoryRoutes::heldEdit));
     }
 
     private CompletableFuture<Reply> editMarks(Exchange exchange) {

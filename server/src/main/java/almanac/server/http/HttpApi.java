@@ -199,9 +199,7 @@ public final class HttpApi {
                 });
         exchange.readOptions();
         HistoryRoutes.refuseUnframedExport(route, exchange.request);
-        if (route.guard() == Route.Guard.WRITE) {
-            EditRoutes.refuseMisplacedCondition(route, exchange.request);
-        }
+        Conditions.refuseUnsupported(route, exchange.request.headers());
         if (!route.onBuilder() || (engine.builder() != null && network.isFromNode(exchange.request))) {
             return route.handler().apply(exchange);
         }

@@ -80,6 +80,7 @@ final class Relay {
     private void relayRequest() {
         HttpServerRequest request = exchange.request;
         copy(REQUEST_HEADERS, request.headers(), onward.headers());
+        copy(BodyDigests.HEADERS, request.headers(), onward.headers());
         if (!request.headers().contains(HttpHeaders.CONTENT_LENGTH)) {
             onward.setChunked(true);
         }
@@ -166,9 +167,8 @@ final class Relay {
 
     private static void copy(List<String> names, MultiMap from, MultiMap to) {
         for (String name : names) {
-            String value = from.get(name);
-            if (value != null) {
-                to.set(name, value);
+            if (from.contains(name)) {
+                to.set(name, from.getAll(name));
             }
         }
     }

@@ -3,11 +3,9 @@ package almanac.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
-import almanac.engine.Page;
 import almanac.engine.Problem;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -39,10 +37,6 @@ record Reply(int status, String contentType, Map<String, String> headers, byte[]
     static Reply version(long version, Map<String, String> headers) {
         byte[] body = ("{\"version\":" + version + "}").getBytes(UTF_8);
         return new Reply(200, JSON_TYPE, headers, body, body.length);
-    }
-
-    static <T> Reply page(String name, Page<T> page, Function<T, ?> item) {
-        return json(fields(name, page.items().stream().map(item).toList(), "next_cursor", page.next()));
     }
 
     static Reply error(Problem problem) {

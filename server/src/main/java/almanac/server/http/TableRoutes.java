@@ -57,6 +57,7 @@ final class TableRoutes {
             Map<String, Object> reply = shape(found.table());
             reply.put("rows", found.rows());
             reply.put("oldest_version", found.oldestVersion());
+            reply.put("replaced_at", found.table().base().replacedAt());
             reply.put("copies", found.copies());
             reply.put("settings", settings(found.settings()));
             return Reply.json(reply);
@@ -90,14 +91,14 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> list(Exchange exchange) {
         String tenant = exchange.tenant();
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
         return exchange.run(
                 () -> {
                     engine.tenants().require(tenant);
                     return engine.tables().list(tenant, cursor, limit);
                 },
-                page -> Reply.page("tables", page, listed -> listed));
+                page -> exchange.page("tables", page, listed -> listed));
     }
 
     private CompletableFuture<Reply> inspect(Exchange exchange) {

@@ -150,9 +150,11 @@ final class UploadRoutes {
     private CompletableFuture<Reply> edits(Exchange exchange) {
         TableName table = exchange.table();
         long upload = id(exchange);
-        String cursor = exchange.options().pageCursor();
+        String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
-        return exchange.run(() -> builder().log().report(table, upload, cursor, limit), UploadReplies::edits);
+        return exchange.run(
+                () -> builder().log().report(table, upload, cursor, limit),
+                page -> UploadReplies.edits(exchange, page));
     }
 
     private CompletableFuture<Reply> undo(Exchange exchange) {

@@ -1,0 +1,130 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Digests, conditions and cursors are checked or refused, and never ignored. */
+class GuardHeadersTest extends ApiContract {
+    @BeforeEach
+    void makeTable() {
+        replace("", PRICES).ok();
+    }
+
+    @Test
+    void fileThatLacksItsDigestIsRefusedAndLeavesItsKeyFree() throws NoSuchAlgorithmException {
+        for (String file : List.of(manyRows(3), manyRows(6000))) {
+            String cut = file.substring(0, file.lastIndexOf('\n', file.length() - 2) + 1);
+            byte[] bytes = file.getBytes(UTF_8);
+            Map<String, String> digests = Map.of(
+                    "Content-MD5", hash("MD5", bytes),
+                    "Content-Digest", "unixsum=:AAA=:, " + crc32c(bytes),
+                    "Repr-Digest", "sha-512=:" + hash("SHA-512", bytes) + ":",
+                    "Digest", "SHA-256=" + hash("SHA-256", bytes));
+            digests.forEach((header, digest) -> {
+                long version = http.get(table).version();
+                Http guarded = http.with(header, digest).with("Idempotency-Key", header + file.length());
+                guarded.post(table + "/replace", cut).fails(400, "digest_mismatch");
+                assertThat(guarded.post(table + "/replace", file).version()).isEqualTo(version + 1);
+                guarded.post(table + "/replace", cut).fails(400, "digest_mismatch");
+            });
+        }
+    }
+
+    @Test
+    void digestOfAPartIsOfItsZippedBytes() throws IOException {
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString();
+        byte[] zipped = gzip(PRICES.getBytes(UTF_8), 1);
+        Http gzipped = via("build-1").with("Content-Encoding", "gzip");
+        gzipped.with("Content-Digest", crc32c(PRICES.getBytes(UTF_8)))
+                .send("PUT", upload + "/parts/1", zipped)
+                .fails(400, "digest_mismatch");
+        assertHas(http.get(upload).ok(), "{'parts':[]}");
+        gzipped.with("Content-Digest", crc32c(zipped))
+                .send("PUT", upload + "/parts/1", zipped)
+                .ok();
+    }
+
+    @Test
+    void digestOfJsonIsCheckedAndOneThatCannotBeIsRefused() {
+        Http guarded = http.with("Content-Digest", crc32c("{\"price\":\"10\"}".getBytes(UTF_8)));
+        guarded.patch(table + "/rows/a", "{'price':'1'}").fails(400, "digest_mismatch");
+        http.with("Content-Digest", "unixsum=:AAA=:").delete(table).fails(400, "unknown_option");
+        http.with("Content-MD5", "not base64").post(table + "/replace", PRICES).fails(400, "invalid_request");
+        http.with("Trailer", "Content-Digest").post(table + "/replace", PRICES).fails(400, "unknown_option");
+        assertThat(guarded.patch(table + "/rows/a", "{'price':'10'}").version()).isEqualTo(2);
+    }
+
+    @Test
+    void writeRefusesRangesAndConditionsThatItLacks() {
+        String date = "Wed, 01 Jan 2020 00:00:00 GMT";
+        Map.of(
+                        "Content-Range",
+                        "bytes 0-9/99",
+                        "Range",
+                        "bytes=0-9",
+                        "If-Range",
+                        date,
+                        "If-Unmodified-Since",
+                        date,
+                        "If-Modified-Since",
+                        date)
+                .forEach((header, value) -> {
+                    http.with(header, value).post(table + "/replace", PRICES).fails(400, "unknown_option");
+                    http.with(header, value).delete(table + "/rows/a").fails(400, "unknown_option");
+                    http.with(header, value).get(table + "/rows/a").ok();
+                });
+        admin.with("If-None-Match", "*").put(tenant, "").fails(400, "unknown_option");
+        assertThat(http.get(table).version()).isEqualTo(1);
+    }
+
+    @Test
+    void cursorServesOnlyItsOwnListing() {
+        http.post(table + "2/replace", PRICES).ok();
+        http.patch(table + "/rows/a", "{'price':'7'}").ok();
+        http.patch(table + "/rows/b", "{'price':'7'}").ok();
+        List<String> listings = List.of(
+                table + "/rows?",
+                table + "2/rows?",
+                table + "/history?",
+                table + "/changes?",
+                table + "/edits?",
+                tenant + "/tables?");
+        for (String own : listings) {
+            String cursor =
+                    http.get(own + "limit=1").ok().required("next_cursor").asString();
+            via("serve-2").get(own + "cursor=" + cursor).ok();
+            http.get(own + "cursor=" + cursor.substring(1)).fails(400, "invalid_request");
+            http.get(table + "/edits?clashes=true&cursor=" + cursor).fails(400, "invalid_request");
+            listings.stream()
+                    .filter(other -> !other.equals(own))
+                    .forEach(other -> http.get(other + "cursor=" + cursor).fails(400, "invalid_request"));
+        }
+    }
+
+    private static String hash(String algorithm, byte[] bytes) throws NoSuchAlgorithmException {
+        return Base64.getEncoder()
+                .encodeToString(MessageDigest.getInstance(algorithm).digest(bytes));
+    }
+
+    private static String crc32c(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return "crc32c=:"
+                + Base64.getEncoder()
+                        .encodeToString(ByteBuffer.allocate(4)
+                                .putInt((int) crc.getValue())
+                                .array()) + ":";
+    }
+}

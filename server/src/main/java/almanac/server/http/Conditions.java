@@ -1,0 +1,47 @@
+package almanac.server.http;
+
+import almanac.engine.ErrorCode;
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Refuses the ranges and conditions that a write doesn't support. One that was ignored would be a guard that is off. */
+final class Conditions {
+    private static final List<CharSequence> RANGES = names("content-range", "range", "if-range");
+    private static final List<CharSequence> OF_ROWS = names("if-match", "if-none-match");
+    private static final List<CharSequence> OTHERS = names("if-unmodified-since", "if-modified-since", "if");
+    private static final CharSequence TRAILER = HttpHeaders.createOptimized("trailer");
+
+    private Conditions() {}
+
+    static void refuseUnsupported(Route route, MultiMap headers) {
+        if (route.method().equals(HttpMethod.GET)
+                || (route.guard() != Route.Guard.WRITE && route.guard() != Route.Guard.ADMIN)) {
+            return;
+        }
+        refuse(headers, RANGES, "A body is always whole. To send a file in pieces, upload it in parts.");
+        if (headers.contains(TRAILER)
+                && String.join(",", headers.getAll(TRAILER)).matches("(?i).*(digest|md5).*")) {
+            throw ErrorCode.UNKNOWN_OPTION.because("A digest in a trailer can't be checked. Send it as a header.");
+        }
+        String cure = "An edit of one row takes If-Match and If-None-Match. For an upload, declare a base.";
+        refuse(headers, OTHERS, cure);
+        if (!route.path().equals(EditRoutes.ROW) && !route.path().equals(EditRoutes.ROW_BY_OPTION)) {
+            refuse(headers, OF_ROWS, cure);
+        }
+    }
+
+    private static void refuse(MultiMap headers, List<CharSequence> names, String cure) {
+        for (CharSequence name : names) {
+            if (headers.contains(name)) {
+                throw ErrorCode.UNKNOWN_OPTION.because("This write doesn't support the header " + name + ". " + cure);
+            }
+        }
+    }
+
+    private static List<CharSequence> names(String... names) {
+        return Stream.of(names).map(HttpHeaders::createOptimized).toList();
+    }
+}
