@@ -22,6 +22,8 @@ final class ReportLines {
     private static final int LONGEST_FOOTER = 64;
     private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
 
+    private static final byte MARK_START = (byte) 0xef;
+
     private final byte[] header;
     private final byte[] underline;
     private final boolean findsHeader;
@@ -39,7 +41,8 @@ final class ReportLines {
         // An export can't set a row apart from a header that is all in quotes itself.
         findsHeader = !keeps && !CsvExport.quotesAll(names);
         headerStart = Words.get(Arrays.copyOf(this.header, Long.BYTES), 0);
-        headerMask = -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
+        // With an underline, every row is looked at.
+headerMask = !underline.isEmpty() ? 0 : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
     }
 
     /** Whether the row just below the header underlines it. Throws if that is in doubt. */
@@ -101,12 +104,14 @@ final class ReportLines {
         return skips;
     }
 
-    /** Whether the record at {@code at} is the header or its underline again. One comparison rules out most rows. */
-    boolean repeatsTop(byte[] text, int at, int end) {
+    /** Rules out most rows by their first eight bytes. */
+    boolean mayStartAt(byte[] text, int at) {
         long start = Words.get(text, at);
-        if (((start ^ headerStart) & headerMask) != 0 && (byte) start != MARK[0] && underline.length == 0) {
-            return false;
-        }
+        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START;
+    }
+
+    /** Whether the record at {@code at} is the header or its underline again. */
+    boolean isAt(byte[] text, int at, int end) {
         int unmarked = startsWith(text, at, end, MARK) ? at + MARK.length : at;
         return (findsHeader && isLine(text, unmarked, end, header))
                 || (underline.length > 0 && isLine(text, at, end, underline));

@@ -34,6 +34,9 @@ public final class RowReader {
     private final ReportLines report;
     private final Header header;
     private final int named;
+    /** No record has this many where each must be looked at: in a single column, whose footers are skipped. */
+    private final int ordinaryCells;
+
     private final int key;
     private final int[] cells;
     private final int[] starts;
@@ -47,6 +50,7 @@ public final class RowReader {
         this.length = length;
         report = header.reportLines();
         named = header.names().size();
+        ordinaryCells = named == 1 && report.skips() ? 0 : named;
         key = columns.key();
         cells = columns.cells();
         scanner = new RecordScanner(text, length, header.separator(), header.width());
@@ -57,28 +61,17 @@ public final class RowReader {
     /** Moves to the next row that isn't blank, or returns false at the end. */
     public boolean next() {
         while (true) {
-            boolean repeatsTop = scanner.position() < length && report.repeatsTop(text, scanner.position(), length);
+            if (report.mayStartAt(text, scanner.position())) {
+                skipReportLines();
+            }
             if (!scanner.next()) {
                 return false;
             }
-            if (repeatsTop) {
-                if (report.skips()) {
-                    continue;
-                }
-                throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
+            boolean ordinary = scanner.cells() == ordinaryCells && lengths[key] > 0 && (text[starts[key]] & 0xff) > ' ';
+            if (ordinary || isOddRow()) {
+                measure();
+                return true;
             }
-            if (scanner.cells() == 1 && report.skips() && isFooter()) {
-                continue;
-            }
-            boolean ordinary = scanner.cells() == named && lengths[key] > 0 && (text[starts[key]] & 0xff) > ' ';
-            if (!ordinary) {
-                if (scanner.isBlank()) {
-                    continue;
-                }
-                checkShape();
-            }
-            measure();
-            return true;
         }
     }
 
@@ -143,8 +136,26 @@ public final class RowReader {
         valueBytes = contentBytes + lengthBytes;
     }
 
+    private void skipReportLines() {
+        while (report.isAt(text, scanner.position(), length)) {
+            scanner.next();
+            if (!report.skips()) {
+                throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
+            }
+        }
+    }
+
+    /** Whether a record that isn't ordinary is a row all the same, rather than one to skip. Throws if it is neither. */
+    private boolean isOddRow() {
+        if (scanner.isBlank() || (report.skips() && isFooter())) {
+            return false;
+        }
+        checkShape();
+        return true;
+    }
+
     private boolean isFooter() {
-        return !scanner.isQuoted(0) && ReportLines.isFooter(new Slice(text, starts[0], starts[0] + lengths[0]));
+        return scanner.cells() == 1 && !scanner.isQuoted(0) && ReportLines.isFooter(new Slice(text, starts[0], starts[0] + lengths[0]));
     }
 
     /** The likeliest cure for a row with too few or too many cells. */
