@@ -42,7 +42,9 @@ final class ReportLines {
         findsHeader = !keeps && !CsvExport.quotesAll(names);
         headerStart = Words.get(Arrays.copyOf(this.header, Long.BYTES), 0);
         // With an underline, every row is looked at.
-headerMask = !underline.isEmpty() ? 0 : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
+        headerMask = !underline.isEmpty()
+                ? 0
+                : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
     }
 
     /** Whether the row just below the header underlines it. Throws if that is in doubt. */

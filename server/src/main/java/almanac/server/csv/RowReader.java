@@ -155,7 +155,9 @@ public final class RowReader {
     }
 
     private boolean isFooter() {
-        return scanner.cells() == 1 && !scanner.isQuoted(0) && ReportLines.isFooter(new Slice(text, starts[0], starts[0] + lengths[0]));
+        return scanner.cells() == 1
+                && !scanner.isQuoted(0)
+                && ReportLines.isFooter(new Slice(text, starts[0], starts[0] + lengths[0]));
     }
 
     /** The likeliest cure for a row with too few or too many cells. */

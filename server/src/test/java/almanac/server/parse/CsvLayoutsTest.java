@@ -148,6 +148,7 @@ class CsvLayoutsTest {
                 arguments("{\"k\":1}\n{\"k\":2}\n", "JSON Lines"),
                 arguments("[\n  {\n    \"k\": 1\n  }\n]\n", "JSON"),
                 arguments("------x\r\nContent-Disposition: form-data\r\n\r\nk\r\na\r\n------x--\r\n", "curl -F"),
+                arguments("```csv\nk\na\n```\n", "Markdown"),
                 arguments("PAR1\025\004\025", "Parquet"),
                 arguments("(\265/\375\0", "Content-Encoding: zstd"),
                 arguments("BZh91AY&SY\n", "bzip2"),
@@ -181,6 +182,12 @@ class CsvLayoutsTest {
             assertThat(refusal(() -> read(flawed, options, 5000)).problem().details())
                     .containsEntry("line", 7L);
         }
+    }
+
+    @Test
+    void oneOptionHidesNoOtherDoubt() {
+        byte[] file = "# Blocked\nk,v\na, \"x\"\n".getBytes(UTF_8);
+        assertThat(refusal(() -> read(file, "comment=#", 9))).hasMessageContaining("trim=true");
     }
 
     @Test
