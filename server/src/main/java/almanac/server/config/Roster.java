@@ -2,8 +2,10 @@ package almanac.server.config;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.cluster.Member;
+import almanac.engine.task.Troubles;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +30,6 @@ public final class Roster implements AutoCloseable {
             Thread.ofPlatform().name("roster").daemon().factory());
     private volatile ClusterConfig current;
     private final Map<String, String> urls = new ConcurrentHashMap<>();
-    private boolean unreadable;
 
     public Roster(ClusterConfig atStart, String self) {
         this.atStart = atStart;
@@ -69,31 +70,34 @@ public final class Roster implements AutoCloseable {
     }
 
     /** The listener is told of each change before {@link #current} shows it. */
-    public void follow(Consumer<ClusterConfig> listener) {
-        var _ = thread.scheduleWithFixedDelay(() -> reread(listener), 1, 1, TimeUnit.SECONDS);
+    public void follow(Troubles troubles, Consumer<ClusterConfig> listener) {
+        var _ = thread.scheduleWithFixedDelay(
+                () -> troubles.attempt("read cluster.json", () -> reread(listener)), 1, 1, TimeUnit.SECONDS);
     }
 
     /** A node that was taken out of the file keeps its last view, and finishes its work. */
     private void reread(Consumer<ClusterConfig> listener) {
+        ClusterConfig read = readUsable();
+        if (!read.equals(current)
+                && read.nodes().stream().anyMatch(node -> node.id().equals(self))) {
+            noteUrls(read);
+            listener.accept(read);
+            current = read;
+            LOG.info("cluster.json has changed{}", needsRestart() ? "; restart this node to apply all of it" : "");
+        }
+    }
+
+    private ClusterConfig readUsable() {
         try {
             ClusterConfig read = ClusterConfig.read(atStart.folder().resolve(ClusterConfig.FILE));
             read.requireEveryRole();
             if (read.usesTls() != atStart.usesTls()) {
                 throw new IllegalArgumentException("turning TLS on or off takes a stop of all nodes");
             }
-            if (!read.equals(current)
-                    && read.nodes().stream().anyMatch(node -> node.id().equals(self))) {
-                noteUrls(read);
-                listener.accept(read);
-                current = read;
-                LOG.info("cluster.json has changed{}", needsRestart() ? "; restart this node to apply all of it" : "");
-            }
-            unreadable = false;
+            return read;
         } catch (JacksonException | IllegalArgumentException e) {
-            if (!unreadable) {
-                LOG.warn("Keeping the last cluster.json, since the new one is unusable: {}", e.getMessage());
-            }
-            unreadable = true;
+            throw ErrorCode.UNAVAILABLE.because(
+                    "Keeping the last cluster.json, since the new one is unusable: " + e.getMessage());
         }
     }
 

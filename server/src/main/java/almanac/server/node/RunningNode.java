@@ -127,7 +127,7 @@ public final class RunningNode implements AutoCloseable {
         NodeStatus status = new NodeStatus(roster, self, engine, folders, identity, pointerService, storeService);
         identity.start(scheduler.troubles());
         engine.start();
-        roster.follow(changed -> {
+        roster.follow(scheduler.troubles(), changed -> {
             peers.learn(changed);
             pointers.learn(changed);
             if (pointerService != null) {

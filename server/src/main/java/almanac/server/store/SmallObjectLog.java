@@ -94,7 +94,7 @@ final class SmallObjectLog implements AutoCloseable {
             if (file.size() >= fileBytes) {
                 finishFile();
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             // After a failed sync the kernel may have dropped the pages, so nothing more goes into this file.
             finishFile();
             appends.forEach(append -> append.done.completeExceptionally(e));
