@@ -9,9 +9,11 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.server.copy.MemoryStore;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +118,13 @@ class VettedMapTest {
         running = first.at(200);
         assertThatThrownBy(map.changesAfter(100)::join).hasMessageContaining("older");
         assertIdle();
+    }
+
+    @Test
+    void guardsLeaveNoMethodOfTheirPortsToItsDefault() {
+        assertThat(Stream.of(GuardedStore.class.getMethods(), VettedMap.class.getMethods())
+                        .flatMap(Stream::of))
+                .noneMatch(Method::isDefault);
     }
 
     private void assertIdle() {
