@@ -12,6 +12,7 @@ import almanac.client.Lookups;
 import almanac.client.Paging;
 import almanac.client.Query;
 import almanac.client.RefusedException;
+import almanac.client.Rows;
 import almanac.client.Table;
 import almanac.client.Token;
 import almanac.client.UploadOptions;
@@ -128,7 +129,14 @@ class BackupTest {
         assertExpired(() -> again.get("k3", lostEdit));
         assertExpired(() -> client.table("acme/later").get("k3", lostTable));
         try (Lookups resp = client.openLookups()) {
-            assertExpired(() -> resp.get(new Query(again.name(), List.of("k3"), lostEdit)));
+            // Pipelined among lookups with a newer token, which must not vouch for it.
+            List<CompletableFuture<Rows>> answers = IntStream.range(0, 200)
+                    .mapToObj(index ->
+                            resp.getAsync(new Query(again.name(), List.of("k3"), index % 2 == 0 ? lostEdit : jump)))
+                    .toList();
+            for (int index = 0; index < answers.size(); index += 2) {
+                assertThatThrownBy(answers.get(index)::join).hasMessageContaining("was lost");
+            }
         }
         assertThat(again.history(Paging.FIRST).items())
                 .singleElement()
