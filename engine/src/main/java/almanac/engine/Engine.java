@@ -89,7 +89,7 @@ public final class Engine {
                 node.members().with(Role.SERVE).contains(node.id()) ? new Copies(node, disk, openFiles, rowSets) : null;
         lookups = new Lookups(node, copies, rates, budget);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
-        UploadLog log = new UploadLog(node, writes, quotas, local);
+        UploadLog log = new UploadLog(node, writes, quotas, local, budget);
         builder = parser == null
                 ? null
                 : new Builder(

@@ -10,6 +10,11 @@ public final class Limits {
     public static final int COLUMN_NAME_BYTES = 1 << 10;
     public static final int KEYS_PER_LOOKUP = 10_000;
     public static final int EDITS_PER_BATCH = 10_000;
+    /** The rows that the patches of one batch meet. */
+    public static final int BATCH_READ_BYTES = 256 << 20;
+    /** The cells that edits hold of the rows of one batch, which are all written again. */
+    public static final int BATCH_WRITE_BYTES = 64 << 20;
+
     public static final int JSON_BYTES = 16 << 20;
     public static final int IDEMPOTENCY_KEY_CHARS = 255;
     public static final long UPLOAD_BYTES = 100L << 30;

@@ -43,6 +43,18 @@ class ArchitectureTest {
         forbidClasses("java.net..*|java.nio.(file|channels)..*|java.io.(File.*|RandomAccessFile)");
     }
 
+    @Test
+    void onlyOnePackageSaysThatThereAreTooManyRequests() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("almanac.engine.admit")
+                .and()
+                .doNotHaveSimpleName("ErrorCode")
+                .should()
+                .accessField(ErrorCode.class, "TOO_MANY_REQUESTS")
+                .check(CLASSES);
+    }
+
     private static void forbidClasses(String names) {
         noClasses().should().dependOnClassesThat().haveNameMatching(names).check(CLASSES);
     }

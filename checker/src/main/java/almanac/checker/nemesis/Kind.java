@@ -31,6 +31,7 @@ public enum Kind {
     S3_FROZEN,
     S3_CUTS,
     S3_THROTTLED,
+    HEAVY_TENANT,
     DRAIN,
     REPLACE_SERVE,
     REPLACE_WORKER,

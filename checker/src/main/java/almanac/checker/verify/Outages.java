@@ -30,7 +30,8 @@ final class Outages {
             "s3-down",
             "s3-frozen",
             "s3-cuts",
-            "s3-throttled");
+            "s3-throttled",
+            "heavy-tenant");
 
     /** Changes in which a copy goes only once its successor has caught up. */
     private static final Set<String> MOVE_COPIES = Set.of("add-serve", "drain-serve", "remove-serve");

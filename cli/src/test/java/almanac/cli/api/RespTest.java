@@ -212,7 +212,7 @@ class RespTest extends ApiContract {
         try {
             // Each reply has 16 MB, of which the kernel takes a few.
             String head = "*323";
-            while (head.equals("*323") && stuck.size() < 200) {
+            while (head.equals("*323") && stuck.size() < 20) {
                 stuck.add(connect("serve-1"));
                 stuck.getLast()
                         .send("AUTH %s\r\nLOOKUP %s 2%s\r\n".formatted(http.token(), prices, " wide".repeat(320)));

@@ -37,8 +37,13 @@ final class SharedCluster implements AutoCloseable {
     }
 
     private SharedCluster() {
-        Map<String, String> settings =
-                Map.of("stall_seconds", Integer.toString(STALL_SECONDS), "tenant_tables", Integer.toString(TABLES));
+        Map<String, String> settings = Map.of(
+                "budget_megabytes",
+                "192",
+                "stall_seconds",
+                Integer.toString(STALL_SECONDS),
+                "tenant_tables",
+                Integer.toString(TABLES));
         try {
             nodes = LocalCluster.create(
                     Files.createTempDirectory("almanac-api").resolve("cluster"),

@@ -109,6 +109,11 @@ public final class Budget {
                         + " has as much of this tenant's work in hand as its share allows. Send less at a time, and try again.");
     }
 
+    /** For what is bounded by a count that the API promises. */
+    public static AlmanacException tooMany(String message) {
+        return ErrorCode.TOO_MANY_REQUESTS.because(message);
+    }
+
     /** {@code own} is what the asking work holds already. */
     boolean tryTake(String tenant, long own, long amount) {
         long others = held.getOrDefault(tenant, 0L) - own;

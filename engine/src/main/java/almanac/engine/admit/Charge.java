@@ -1,5 +1,6 @@
 package almanac.engine.admit;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -75,6 +76,10 @@ public final class Charge implements AutoCloseable {
     @Override
     public void close() {
         budget.take(tenant, -Math.max(0, bytes.getAndSet(CLOSED)));
+    }
+
+    AlmanacException refusal() {
+        return budget.refusal();
     }
 
     private boolean keep(long taken) {

@@ -56,13 +56,8 @@ public final class Committer {
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
-        Waiting waiting = new Waiting(
-                write,
-                node.nowMillis(),
-                write.bytes(),
-                budget.open(write.table().tenant()),
-                new CompletableFuture<>());
-        Charge charge = waiting.charge();
+        Waiting waiting = new Waiting(write, node.nowMillis(), write.bytes(), new CompletableFuture<>());
+        Charge charge = budget.open(waiting.tenant());
         long bytes = COPIES * waiting.bytes();
         CompletableFuture<Outcome> outcome = waiting.outcome().whenComplete((_, _) -> charge.close());
         if (waiting.mayOvertake()) {
@@ -98,7 +93,8 @@ public final class Committer {
     private void start(Waiting waiting) {
         writers.computeIfAbsent(
                         waiting.write().table(),
-                        table -> new TableWriter(node, packs, history, table, new Merges(node, table, compactionDebt)))
+                        table -> new TableWriter(
+                                node, packs, budget, history, table, new Merges(node, table, compactionDebt)))
                 .add(waiting);
         forgetIdleWriter();
     }

@@ -6,8 +6,11 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
+import almanac.engine.admit.Charge;
+import almanac.engine.admit.Portions;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.FileRows;
+import almanac.engine.storage.LayerReader;
 import almanac.format.Cells;
 import almanac.format.Entry;
 import almanac.format.Key;
@@ -30,69 +33,130 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Enters a batch of row edits in a draft. The requests that pass share one version. */
+/**
+ * Enters a batch of row edits in a draft. The requests that pass share one version. A few bytes of a patch may need a
+ * megabyte of row, so rows are read a portion at a time, and what is read and written is charged.
+ */
 final class RowEdits {
+    /** An entry is held as a value, in a file, and in a pack. */
+    private static final int COPIES = 3;
+    /** About what handling a cell costs, in the bytes that could be copied meanwhile. */
+    private static final int CELL_WORK = 16;
+
+    private record Saved(Map<Key, Value> entries, Map<Key, byte[]> fileRows) {}
+
+    /** What one request has entered so far, and what it has read for that. */
+    private static final class Entered {
+        final Map<Key, Value> entries = new HashMap<>();
+        long readBytes;
+        long writtenBytes;
+    }
+
     private final Node node;
     private final Draft draft;
     private final Table table;
     private final long version;
-    private final Map<Key, Entry> written = new TreeMap<>();
-    private Map<Key, Value> saved = Map.of();
-    private Map<Key, byte[]> fileRows = Map.of();
+    private final Charge charge;
+    private final Portions portions;
+    /** The edits of all the requests, in order. */
+    private final List<Edit> all = new ArrayList<>();
 
-    RowEdits(Node node, Draft draft) {
+    private final Map<Key, Value> written = new TreeMap<>();
+    /** For the edits before {@link #readUpTo}, from where that portion began. */
+    private Saved saved = new Saved(Map.of(), Map.of());
+
+    private int readUpTo;
+    private long readBytes;
+    private long writtenBytes;
+    private long paidBytes;
+
+    /** {@code paidBytes} is what the requests were charged for their entries. Any more goes on {@code charge}. */
+    RowEdits(Node node, Draft draft, Charge charge, long paidBytes) {
         this.node = node;
         this.draft = draft;
         this.table = draft.table();
         this.version = table.version() + 1;
+        this.charge = charge;
+        this.portions = new Portions(node.layers(), charge);
+        this.paidBytes = paidBytes;
     }
 
+    /** Returns the outcomes of the first requests, and leaves the others for the next commit once this one is large. */
     List<Outcome> apply(List<Operation.EditRows> requests) {
-        read(requests);
+        readFirst(requests);
         List<Outcome> outcomes = new ArrayList<>(requests.size());
         Set<String> tokens = new LinkedHashSet<>();
+        int next = 0;
         for (Operation.EditRows rows : requests) {
+            int from = next;
+            next += rows.edits().size();
             outcomes.add(draft.once(rows.request(), () -> {
-                written.putAll(entriesOf(rows.edits()));
+                Entered entered = enter(from, from + rows.edits().size());
+                written.putAll(entered.entries);
+                writtenBytes += entered.writtenBytes;
                 tokens.add(rows.request().token());
                 return new Outcome.Committed(version);
             }));
+            if (writtenBytes > Limits.BATCH_WRITE_BYTES / 4 || readBytes > Limits.BATCH_READ_BYTES / 4) {
+                break;
+            }
         }
         if (!written.isEmpty()) {
-            RunBuffer change = new RunBuffer();
-            written.forEach(change::add);
-            draft.edit(List.copyOf(tokens), change.toRun());
+            draft.edit(List.copyOf(tokens), work(writtenBytes, () -> {
+                RunBuffer change = new RunBuffer();
+                written.forEach(change::add);
+                return change.toRun();
+            }));
         }
         return outcomes;
     }
 
-    private void read(List<Operation.EditRows> requests) {
+    private void readFirst(List<Operation.EditRows> requests) {
         List<Key> idempotencyKeys = new ArrayList<>(requests.size());
-        Set<Key> rowKeys = new HashSet<>();
-        Set<Key> entryKeys = new HashSet<>();
-        // Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count.
-        boolean hasNotes = !table.base().notes().isEmpty();
         for (Operation.EditRows rows : requests) {
             idempotencyKeys.add(draft.keyOf(rows.request()));
-            for (Edit edit : rows.edits()) {
-                if (edit.readsRow()) {
-                    rowKeys.add(keyOf(edit));
-                } else if (hasNotes && edit.op() == Edit.Op.DELETE) {
-                    entryKeys.add(keyOf(edit));
-                }
+            all.addAll(rows.edits());
+        }
+        // The rows are read meanwhile, since each may take round trips to the store.
+        CompletableFuture<Integer> read = all.stream().anyMatch(this::readsEntry)
+                ? node.scheduler().spawn(() -> readFrom(0))
+                : CompletableFuture.completedFuture(all.size());
+        draft.readOutcomes(idempotencyKeys);
+        readUpTo = node.await(read);
+    }
+
+    /** Returns the first edit that it has not read for. */
+    private int readFrom(int from) {
+        saved = new Saved(Map.of(), Map.of());
+        Portions.Portion<Saved> portion =
+                portions.next(all.size() - from, (layers, count) -> read(layers, all.subList(from, from + count)));
+        saved = portion.rows();
+        readBytes += portion.bytes();
+        return from + portion.count();
+    }
+
+    private Saved read(LayerReader layers, List<Edit> edits) {
+        Set<Key> rowKeys = new HashSet<>();
+        Set<Key> entryKeys = new HashSet<>();
+        for (Edit edit : edits) {
+            if (readsEntry(edit)) {
+                (edit.readsRow() ? rowKeys : entryKeys).add(keyOf(edit));
             }
         }
         entryKeys.addAll(rowKeys);
-        // The rows are read meanwhile, since each may take round trips to the store.
-        var entries = meanwhile(
-                entryKeys,
-                () -> node.layers().find(Run.layers(table.snapshot().edits()), entryKeys, ObjectStore.Lane.PROMPT));
         var rows = meanwhile(
                 rowKeys,
-                () -> node.fileRows().find(FileRows.Source.of(draft.name(), table), rowKeys, ObjectStore.Lane.PROMPT));
-        draft.readOutcomes(idempotencyKeys);
-        saved = node.await(entries);
-        fileRows = node.await(rows);
+                () -> node.fileRows()
+                        .find(layers, FileRows.Source.of(draft.name(), table), rowKeys, ObjectStore.Lane.PROMPT));
+        return new Saved(
+                layers.find(Run.layers(table.snapshot().edits()), entryKeys, ObjectStore.Lane.PROMPT),
+                node.await(rows));
+    }
+
+    /** Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count. */
+    private boolean readsEntry(Edit edit) {
+        return edit.readsRow()
+                || (edit.op() == Edit.Op.DELETE && !table.base().notes().isEmpty());
     }
 
     private <T> CompletableFuture<Map<Key, T>> meanwhile(Set<Key> keys, Supplier<Map<Key, T>> read) {
@@ -102,43 +166,70 @@ final class RowEdits {
     }
 
     /** Throws the refusal of the first edit that fails. */
-    private Map<Key, Entry> entriesOf(List<Edit> edits) {
+    private Entered enter(int from, int to) {
         if (!table.exists()) {
             throw draft.name().notFound();
         }
-        int cellCount = table.schema().cellCount();
-        Map<Key, Entry> entries = new HashMap<>();
-        for (Edit edit : edits) {
-            Key key = keyOf(edit);
-            Map<Integer, byte[]> cells = cellsOf(edit);
-            Row file = Row.decode(fileRows.get(key), cellCount);
-            Entry current = current(key, entries, file);
-            checkCondition(edit, edit.readsRow() ? current.over(file) : null);
-            Entry entry = switch (edit.op()) {
-                case DELETE ->
-                    Entry.delete(
-                            version,
-                            current.presence() == Entry.Presence.ABSENT ? current.rowVersion() : version,
-                            cellCount);
-                case CLEAR -> Entry.clear(version, cellCount);
-                case PUT -> Entry.put(version, wholeRow(cells));
-                case PATCH -> patch(current, file, cells);
-            };
-            checkSize(key, entry.over(file));
-            entries.put(key, entry);
+        Entered entered = new Entered();
+        for (int next = from; next < to; ) {
+            readUpTo = next < readUpTo ? readUpTo : readFrom(next);
+            List<Edit> edits = all.subList(next, Math.min(to, readUpTo));
+            next += edits.size();
+            long bytes =
+                    Write.bytesOf(edits) + (long) CELL_WORK * table.schema().cellCount() * edits.size();
+            work(bytes + (edits.size() > 1 ? readBytes : 0), () -> {
+                edits.forEach(edit -> enter(edit, entered));
+                return entered;
+            });
+            long unpaid = COPIES * (writtenBytes + entered.writtenBytes) - paidBytes;
+            if (unpaid > 0) {
+                charge.await(unpaid);
+                paidBytes += unpaid;
+            }
         }
-        return entries;
+        return entered;
     }
 
-    /** The key's entry as the edits so far leave it, as far as it was read. */
-    private Entry current(Key key, Map<Key, Entry> ownEntries, @Nullable Row file) {
-        Entry entry = ownEntries.getOrDefault(key, written.get(key));
-        if (entry != null) {
-            return entry;
-        }
+    private void enter(Edit edit, Entered entered) {
         int cellCount = table.schema().cellCount();
-        Value value = saved.get(key);
-        return value == null ? Entry.clear(0, cellCount) : value.entry(cellCount, file);
+        Key key = keyOf(edit);
+        Map<Integer, byte[]> cells = cellsOf(edit);
+        byte[] fileRow = saved.fileRows().get(key);
+        Row file = Row.decode(fileRow, cellCount);
+        Value before = entered.entries.getOrDefault(
+                key, written.getOrDefault(key, saved.entries().get(key)));
+        // A put and a clear owe nothing to what was there, unless they have a condition.
+        boolean builds = edit.readsRow() || edit.op() == Edit.Op.DELETE;
+        Entry current = before == null || !builds ? Entry.clear(0, cellCount) : before.entry(cellCount, file);
+        checkCondition(edit, edit.readsRow() ? current.over(file) : null);
+        Entry entry = switch (edit.op()) {
+            case DELETE ->
+                Entry.delete(
+                        version,
+                        current.presence() == Entry.Presence.ABSENT ? current.rowVersion() : version,
+                        cellCount);
+            case CLEAR -> Entry.clear(version, cellCount);
+            case PUT -> Entry.put(version, wholeRow(cells));
+            case PATCH -> patch(current, file, cells);
+        };
+        checkSize(key, entry.over(file));
+        Value value = entry.encode();
+        entered.writtenBytes += sizeOf(value) - sizeOf(entered.entries.put(key, value));
+        entered.readBytes += (fileRow == null ? 0 : fileRow.length) + (builds ? sizeOf(before) : 0);
+        if (entered.readBytes > Limits.BATCH_READ_BYTES || entered.writtenBytes > Limits.BATCH_WRITE_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("A batch may patch rows of " + (Limits.BATCH_READ_BYTES >> 20)
+                    + " MiB in all, of which edits may hold " + (Limits.BATCH_WRITE_BYTES >> 20)
+                    + " MiB. Send fewer edits of such wide rows at a time.");
+        }
+    }
+
+    private static int sizeOf(@Nullable Value value) {
+        return value == null ? 0 : value.bytes().length;
+    }
+
+    /** Heavy work leaves the engine's thread, and has this object to itself until it is done. */
+    private <T> T work(long bytes, Supplier<T> work) {
+        return bytes > Limits.LIGHT_BYTES ? node.compute(work) : work.get();
     }
 
     private Map<Integer, byte[]> cellsOf(Edit edit) {

@@ -6,6 +6,8 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
@@ -41,6 +43,7 @@ final class TableWriter {
 
     private final Node node;
     private final Packs packs;
+    private final Budget budget;
     private final History history;
     private final TableName name;
     private final Deque<Waiting> queue = new ArrayDeque<>(2);
@@ -54,9 +57,10 @@ final class TableWriter {
     /** The table as of a generation of its pointer. */
     record Committed(Versioned<Pointer> pointer, Table table) {}
 
-    TableWriter(Node node, Packs packs, History history, TableName name, Merges merges) {
+    TableWriter(Node node, Packs packs, Budget budget, History history, TableName name, Merges merges) {
         this.node = node;
         this.packs = packs;
+        this.budget = budget;
         this.history = history;
         this.name = name;
         this.merges = merges;
@@ -189,17 +193,21 @@ final class TableWriter {
         List<Waiting> open = new ArrayList<>(batch);
         while (dropOverdue(open)) {
             Draft draft = draftOn(load());
-            List<Outcome> outcomes = prepare(draft, open);
-            if (!draft.hasChanges() || swap(merged(draft, open.getFirst()))) {
-                for (int index = 0; index < open.size(); index++) {
-                    open.get(index).outcome().complete(outcomes.get(index));
+            try (Charge charge = budget.open(name.tenant())) {
+                List<Outcome> outcomes = prepare(draft, open, charge);
+                if (!draft.hasChanges() || swap(merged(draft, open.getFirst()))) {
+                    for (int index = 0; index < outcomes.size(); index++) {
+                        open.get(index).outcome().complete(outcomes.get(index));
+                    }
+                    open.subList(0, outcomes.size()).clear();
                 }
-                return;
             }
         }
     }
 
-    private List<Outcome> prepare(Draft draft, List<Waiting> batch) {
+    /** The outcomes of the first writes, and usually of all. */
+    private List<Outcome> prepare(Draft draft, List<Waiting> batch, Charge charge) {
+        long paidBytes = 0;
         List<Operation.EditRows> edits = new ArrayList<>(batch.size());
         for (Waiting waiting : batch) {
             if (!(waiting.write().operation() instanceof Operation.EditRows rows)) {
@@ -207,8 +215,9 @@ final class TableWriter {
                         .apply(waiting.write().operation()));
             }
             edits.add(rows);
+            paidBytes += waiting.bytes();
         }
-        return new RowEdits(node, draft).apply(edits);
+        return new RowEdits(node, draft, charge, paidBytes).apply(edits);
     }
 
     /** A lost run stops edits, which no copy could show, but not the writes that lead to the table's replacement. */

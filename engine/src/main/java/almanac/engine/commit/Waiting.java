@@ -1,10 +1,9 @@
 package almanac.engine.commit;
 
-import almanac.engine.admit.Charge;
 import java.util.concurrent.CompletableFuture;
 
 /** A write in a table's queue, with about the memory that it holds. */
-record Waiting(Write write, long sinceMillis, long bytes, Charge charge, CompletableFuture<Outcome> outcome) {
+record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outcome> outcome) {
     /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in. */
     boolean mayOvertake() {
         return switch (write.operation()) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
+import almanac.engine.admit.Portions;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
@@ -26,19 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the edits that a table holds against its file. */
 final class HeldEdits {
-    private static final int PAGE_BYTES = 8 << 20;
-
-    /** A small entry may lie over a row of a megabyte, so only a few rows are read at a time. */
     private static final int KEYS_AT_ONCE = 16;
 
     private final Node node;
     private final TableName name;
     private final Table table;
     private final boolean onlyClashes;
+    private final Portions portions;
     private long bytes;
 
-    HeldEdits(Node node, TableName name, Table table, boolean onlyClashes) {
+    HeldEdits(Node node, TableName name, Table table, boolean onlyClashes, Charge charge) {
         this.name = name;
+        this.portions = new Portions(node.layers(), charge);
         this.node = node;
         this.table = table;
         this.onlyClashes = onlyClashes;
@@ -54,12 +55,27 @@ final class HeldEdits {
             int wanted = Math.min(limit - items.size(), KEYS_AT_ONCE + items.size());
             Page<Key> keys = Scans.page(
                     node, layers, table.hash(), nextHash, wanted, this::advance, MergeCursor::key, Long::toString);
-            items.addAll(describe(keys.items()));
+            for (List<Key> left = keys.items(); !left.isEmpty(); ) {
+                if (bytes > PageCost.PAGE_BYTES) {
+                    return new Page<>(
+                            items, Page.cursor(table.version(), left.getFirst().hash()));
+                }
+                List<Key> all = left;
+                var some = portions.next(all.size(), (reader, count) -> describe(reader, all.subList(0, count)));
+                items.addAll(some.rows());
+                left = all.subList(some.count(), all.size());
+                // Keys of one hash stay on one page.
+                while (!left.isEmpty()
+                        && left.getFirst().hash() == all.get(some.count() - 1).hash()) {
+                    items.addAll(describe(node.layers(), List.of(left.getFirst())));
+                    left = left.subList(1, left.size());
+                }
+            }
             if (keys.next() == null) {
                 return new Page<>(items, null);
             }
             nextHash = Long.parseLong(keys.next());
-            if (items.size() >= limit || bytes > PAGE_BYTES) {
+            if (items.size() >= limit || bytes > PageCost.PAGE_BYTES) {
                 return new Page<>(items, Page.cursor(table.version(), nextHash));
             }
         }
@@ -71,12 +87,19 @@ final class HeldEdits {
                 .map(text -> Key.of(table.hash(), text.getBytes(UTF_8)))
                 .toList();
         List<Reads.EditMark> marks = new ArrayList<>();
-        for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
-            List<Key> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
-            Map<Key, Value> edited =
-                    node.layers().find(Run.layers(table.snapshot().edits()), some, Lane.PROMPT);
-            for (Reads.HeldEdit edit :
-                    describe(some.stream().filter(edited::containsKey).toList())) {
+        for (List<Key> left = keys; !left.isEmpty(); ) {
+            List<Key> all = left;
+            var some = portions.next(Math.min(all.size(), KEYS_AT_ONCE), (reader, count) -> {
+                Map<Key, Value> edited =
+                        reader.find(Run.layers(table.snapshot().edits()), all.subList(0, count), Lane.PROMPT);
+                return describe(
+                        reader,
+                        all.subList(0, count).stream()
+                                .filter(edited::containsKey)
+                                .toList());
+            });
+            left = all.subList(some.count(), all.size());
+            for (Reads.HeldEdit edit : some.rows()) {
                 marks.add(new Reads.EditMark(edit.key(), edit.columns(), edit.clash(), edit.version()));
             }
         }
@@ -95,11 +118,10 @@ final class HeldEdits {
     }
 
     /** Those of the keys that belong in the listing, in order. */
-    private List<Reads.HeldEdit> describe(List<Key> keys) {
-        LayerReader layers = node.layers();
+    private List<Reads.HeldEdit> describe(LayerReader layers, List<Key> keys) {
         Map<Key, Value> entries = layers.find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
         Map<Key, Value> notes = layers.find(Run.layers(table.base().notes()), keys, Lane.PROMPT);
-        Map<Key, byte[]> fileRows = node.fileRows().find(FileRows.Source.of(name, table), keys, Lane.PROMPT);
+        Map<Key, byte[]> fileRows = node.fileRows().find(layers, FileRows.Source.of(name, table), keys, Lane.PROMPT);
         Schema schema = table.schema();
         List<String> names = schema.cellNames();
         List<Reads.HeldEdit> held = new ArrayList<>();

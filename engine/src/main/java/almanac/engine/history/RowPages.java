@@ -2,9 +2,10 @@ package almanac.engine.history;
 
 import almanac.engine.Node;
 import almanac.engine.Page;
+import almanac.engine.admit.Charge;
+import almanac.engine.admit.Portions;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.RowFileWindow;
-import almanac.format.Cells;
 import almanac.format.Encoder;
 import almanac.format.FileRef;
 import almanac.format.Key;
@@ -23,10 +24,11 @@ import java.util.stream.IntStream;
 
 /** Reads a page of a table's rows from the store: first what shows of its row files, in their order, then its keyed files. */
 final class RowPages {
-    private static final int PAGE_BYTES = 8 << 20;
 
     /** In a row file, a place is a frame's offset above a row's number in it. */
     private static final int ROW_BITS = 24;
+
+    private record Over(Map<Key, Value> entries, Map<Key, Value> differences) {}
 
     private final Node node;
     private final Table table;
@@ -34,13 +36,15 @@ final class RowPages {
     private final int limit;
     private final List<Map<String, String>> rows = new ArrayList<>();
     private final long nameBytes;
+    private final Portions portions;
     private long bytes;
 
-    RowPages(Node node, Table table, int limit) {
+    RowPages(Node node, Table table, int limit, Charge charge) {
+        this.portions = new Portions(node.layers(), charge);
         this.node = node;
         this.table = table;
         this.rowFiles = table.base().file().rowSet().files();
-        this.limit = limit;
+        this.limit = PageCost.ofStoredRows(charge, table, limit);
         this.nameBytes =
                 table.schema().columns().stream().mapToLong(String::length).sum();
     }
@@ -64,7 +68,7 @@ final class RowPages {
                 place,
                 isFull() ? 0 : limit - rows.size(),
                 MergeCursor::nextRow,
-                at -> table.schema().named(at.key().text(), Cells.decode(at.cells())),
+                at -> new StoredRow(table.schema(), at.key().text(), at.cells()),
                 hash -> Page.cursor(table.version(), rowFiles.size(), hash));
         rows.addAll(rest.items());
         return new Page<>(rows, rest.next());
@@ -86,14 +90,19 @@ final class RowPages {
             List<Key> keys = IntStream.range(from, Math.min(batch.count(), from + limit - rows.size() + 16))
                     .mapToObj(index -> new Key(batch.hashes()[index], batch.key(index)))
                     .toList();
-            Map<Key, Value> entries =
-                    node.layers().find(Run.layers(table.snapshot().edits()), keys, Lane.PROMPT);
-            Map<Key, Value> differences = node.layers().find(table.base().file().layers(), keys, Lane.PROMPT);
-            for (; row < from + keys.size() && !isFull(); row++) {
+            var over = portions.next(
+                    keys.size(),
+                    (reader, count) -> new Over(
+                            reader.find(Run.layers(table.snapshot().edits()), keys.subList(0, count), Lane.PROMPT),
+                            reader.find(table.base().file().layers(), keys.subList(0, count), Lane.PROMPT)));
+            for (; row < from + over.count() && !isFull(); row++) {
                 Key key = keys.get(row - from);
-                byte[] cells = Overlay.shown(batch.at(row).value(), entries.get(key), differences.containsKey(key));
+                byte[] cells = Overlay.shown(
+                        batch.at(row).value(),
+                        over.rows().entries().get(key),
+                        over.rows().differences().containsKey(key));
                 if (cells != null) {
-                    rows.add(table.schema().named(key.text(), Cells.decode(cells)));
+                    rows.add(new StoredRow(table.schema(), key.text(), cells));
                     bytes += nameBytes + key.bytes().length + cells.length;
                 }
             }
@@ -102,6 +111,6 @@ final class RowPages {
     }
 
     private boolean isFull() {
-        return rows.size() >= limit || bytes > PAGE_BYTES;
+        return rows.size() >= limit || bytes > PageCost.PAGE_BYTES;
     }
 }

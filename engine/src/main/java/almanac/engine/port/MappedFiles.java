@@ -1,5 +1,7 @@
 package almanac.engine.port;
 
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.Output;
@@ -46,6 +48,19 @@ public interface MappedFiles {
 
     /** False while the disk fails, and for a while after. Any thread. */
     boolean isSound();
+
+    /** Whether more files of this size in all would fit. */
+    CompletableFuture<Boolean> hasRoomFor(long bytes);
+
+    /** How opening or making a file fails for want of room. Another node may have some. */
+    static AlmanacException full(String message) {
+        return ErrorCode.UNAVAILABLE.because(message).with("disk", "full");
+    }
+
+    static boolean isFull(Throwable failure) {
+        return AlmanacException.unwrap(failure) instanceof AlmanacException e
+                && e.problem().details().containsKey("disk");
+    }
 
     /** Soon after, reading it throws {@link IllegalStateException}, and it is deleted unless it has been opened again. */
     void release(FileRef file);

@@ -2,9 +2,9 @@ package almanac.engine.quota;
 
 import almanac.engine.Caller;
 import almanac.engine.Cbor;
-import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Sha256;
+import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Versioned;
@@ -66,7 +66,7 @@ public final class TenantLimits {
                 return;
             }
             if (changes.size() >= MAX_REMEMBERED) {
-                throw ErrorCode.TOO_MANY_REQUESTS.because("A tenant's limits can be changed " + MAX_REMEMBERED
+                throw Budget.tooMany("A tenant's limits can be changed " + MAX_REMEMBERED
                         + " times while idempotency keys last. Try again later.");
             }
             changes.add(new Change(key, fingerprint, node.catalog().revision()));

@@ -1,4 +1,4 @@
-/** Keeps tenants out of each other's way: their limits, and their shares of what all use. */
+/** The limits that an operator sets for tenants, and their quotas. */
 @NullMarked
 package almanac.engine.quota;
 

@@ -359,7 +359,7 @@ public final class Copies {
             Copy copy = copies.get(table);
             // A table that is edited without pause is always a little behind, but soon past the swap that ended the
             // record.
-            return copy != null && behind.contains(copy) && copy.generation < generation;
+            return copy != null && behind.contains(copy) && copy.generation < generation && !copy.outgrewDisk;
         });
         if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null || isLost(copy))) {
             ready = true;

@@ -49,6 +49,9 @@ final class Copy {
     /** A read has met damage, and the workflow has yet to drop the files. */
     boolean damaged;
 
+    /** Its next files didn't all fit on the disk, so it keeps none of them until they do. */
+    boolean outgrewDisk;
+
     /** Null while no workflow runs. */
     PropagationWorkflow.@Nullable Step step;
 

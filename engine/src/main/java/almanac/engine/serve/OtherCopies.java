@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Forwards one lookup. A copy sends no more than this node has made room for: first what most lookups need, and only
- * then, in its turn, the size that the copy names. Tasks only.
+ * Forwards one lookup. A copy sends no more than this node has made room for: first what most lookups need, then
+ * what a light one may, and last the size that the copy names. Tasks only.
  */
 final class OtherCopies {
     /** A copy that has been silent for this long may be frozen or behind, so the next is asked as well. */
@@ -57,27 +57,33 @@ final class OtherCopies {
         int room = Math.min(
                 Limits.LIGHT_BYTES,
                 FIRST_BYTES + FIRST_BYTES_PER_KEY * lookup.keys().count());
-        Map.Entry<String, Relayed.Reply> first;
-        charge.add(room);
-        try {
-            first = race(holders, room, Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS), endMillis);
-        } finally {
-            charge.giveBack(room);
-        }
-        if (first == null) {
-            if (refusal != null) {
-                throw refusal;
-            }
-            return null;
-        }
-        Answer light = first.getValue().answer();
-        if (light != null) {
-            charge.force(light.bytes());
-            return light;
-        }
         List<String> inOrder = new ArrayList<>(holders);
-        inOrder.remove(first.getKey());
-        inOrder.addFirst(first.getKey());
+        for (long untilMillis = endMillis; ; untilMillis = node.nowMillis() + Lookups.MAX_WAIT_MILLIS) {
+            Map.Entry<String, Relayed.Reply> first;
+            charge.awaitInTurn(room);
+            try {
+                first = race(inOrder, room, Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS), untilMillis);
+            } finally {
+                charge.giveBack(room);
+            }
+            if (first == null) {
+                if (refusal != null) {
+                    throw refusal;
+                }
+                return null;
+            }
+            Answer light = first.getValue().answer();
+            if (light != null) {
+                charge.force(light.bytes());
+                return light;
+            }
+            inOrder.remove(first.getKey());
+            inOrder.addFirst(first.getKey());
+            if (room == Limits.LIGHT_BYTES || lookup.keys().count() > Lookups.LIGHT_KEYS) {
+                break;
+            }
+            room = Limits.LIGHT_BYTES;
+        }
         return allowance.alone(() -> inOrder.stream()
                 .map(this::heavy)
                 .filter(Objects::nonNull)
@@ -123,7 +129,7 @@ final class OtherCopies {
             return node.await(done);
         } catch (AlmanacException e) {
             // The token may come from another copy that this node forwarded to, and which is further on.
-            if (e.code() != ErrorCode.UNAVAILABLE && (e.code().isRefusal() || e.code() == ErrorCode.INTERNAL)) {
+            if (e.code().isRefusal() || e.code() == ErrorCode.INTERNAL) {
                 throw e;
             }
             refusal = e.code() == ErrorCode.UNAVAILABLE ? refusal : e;

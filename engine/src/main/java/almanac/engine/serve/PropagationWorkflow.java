@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.Node;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
@@ -77,6 +78,13 @@ final class PropagationWorkflow {
         RowSet set = table.base().file().rowSet();
         boolean bringsRows =
                 !set.isEmpty() && (copy.rows == null || !copy.rows.set().equals(set));
+        if (copy.outgrewDisk) {
+            List<FileRef> lacking = layers.stream()
+                    .flatMap(layer -> layer.files().files().stream())
+                    .filter(file -> !copy.files.containsKey(file))
+                    .toList();
+            node.await(openFiles.requireRoomFor(lacking, bringsRows && !sets.isOpen(set) ? set : RowSet.EMPTY));
+        }
         CompletableFuture<IndexedRows> opening = bringsRows
                 ? sets.acquire(set, table.hash(), () -> LateRoutes.plan(node, copy.name, set.files()))
                 : null;
@@ -86,9 +94,11 @@ final class PropagationWorkflow {
             files = fetchAndVerify(layers);
             rows = opening != null ? node.await(opening) : set.isEmpty() ? null : copy.rows;
         } catch (RuntimeException e) {
-            // Kept a while, so that the next try finds the files that did arrive.
+            // Kept a while for the next try, unless other tables need the room.
+            boolean full = MappedFiles.isFull(e);
+            copy.outgrewDisk |= full;
             node.scheduler().start("release", () -> {
-                node.scheduler().sleep(Copies.RETRY_MILLIS * 50);
+                node.scheduler().sleep(full ? 0 : Copies.RETRY_MILLIS * 50);
                 fetches.keySet().forEach(openFiles::release);
                 if (bringsRows) {
                     sets.release(set);
@@ -192,6 +202,7 @@ final class PropagationWorkflow {
         }
         copy.rows = view.rows();
         copy.generation = generation;
+        copy.outgrewDisk = false;
         copy.currentAsOfMillis = asOfMillis;
         copy.published.raise();
     }

@@ -2,6 +2,7 @@ package almanac.engine.serve;
 
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
@@ -37,6 +38,9 @@ final class StagedFiles {
         final Set<FileRef> keyed = new LinkedHashSet<>();
         final Set<FileRef> rowFiles = new LinkedHashSet<>();
         final List<RowSet> sets = new ArrayList<>();
+        /** Whether it didn't all fit on the disk. None of it is kept then. */
+        boolean outgrewDisk;
+
         int callsInHand;
         long activeMillis;
 
@@ -88,6 +92,9 @@ final class StagedFiles {
             return false;
         }
         Held held = heldFor(stage.table(), stage.guard());
+        if (held.outgrewDisk) {
+            return false;
+        }
         if (!file.isRowFile()) {
             CompletableFuture<KeyedFile> opening = files.acquire(file, stage.route());
             if (!held.keyed.add(file)) {
@@ -108,6 +115,9 @@ final class StagedFiles {
             return false;
         }
         Held held = heldFor(index.table(), index.guard());
+        if (held.outgrewDisk) {
+            return false;
+        }
         held.sets.add(index.set());
         await(
                 held,
@@ -139,6 +149,12 @@ final class StagedFiles {
         try {
             node.await(opening);
             return true;
+        } catch (RuntimeException e) {
+            if (MappedFiles.isFull(e)) {
+                held.outgrewDisk = true;
+                release(held);
+            }
+            throw e;
         } finally {
             held.callsInHand--;
             held.activeMillis = node.nowMillis();
@@ -153,12 +169,18 @@ final class StagedFiles {
         byGuard.values().removeIf(held -> {
             boolean over = isOver.test(held);
             if (over) {
-                held.keyed.forEach(files::release);
-                held.sets.forEach(sets::release);
-                dropRowFiles(held);
+                release(held);
             }
             return over;
         });
+    }
+
+    private void release(Held held) {
+        held.keyed.forEach(files::release);
+        held.keyed.clear();
+        held.sets.forEach(sets::release);
+        held.sets.clear();
+        dropRowFiles(held);
     }
 
     private void dropRowFiles(Held held) {

@@ -69,11 +69,21 @@ public final class FileRows {
 
     /** The stored cells of those of the keys that the file has. */
     public Map<Key, byte[]> find(Source source, Collection<Key> keys, Lane lane) {
-        Map<Key, Value> keyed = layers.find(source.file().layers(), keys, lane);
+        return find(layers, source, keys, lane);
+    }
+
+    /** The same, through a {@link LayerReader#metered} reader. That hears of a host's rows as they arrive. */
+    public Map<Key, byte[]> find(LayerReader reader, Source source, Collection<Key> keys, Lane lane) {
+        Map<Key, Value> keyed = reader.find(source.file().layers(), keys, lane);
         List<Key> all = List.copyOf(keys);
         Value[] values = all.stream().map(keyed::get).toArray(Value[]::new);
         for (int from = 0; from < values.length; ) {
-            from = fillFirst(source, all, values, from, lane);
+            int to = fillFirst(source, all, values, from, lane);
+            for (; from < to; from++) {
+                if (values[from] != null && !keyed.containsKey(all.get(from))) {
+                    reader.meter(values[from].bytes().length);
+                }
+            }
         }
         Map<Key, byte[]> rows = new HashMap<>();
         for (int index = 0; index < values.length; index++) {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the merge rule to layers that are in the store: for given keys, or for a slice. */
@@ -39,6 +40,15 @@ public final class LayerReader {
         this.sliceBytes = sliceBytes;
         this.scheduler = scheduler;
         this.files = files;
+    }
+
+    /** A reader that tells {@code meter} the size of each read from the store beforehand. That may throw to stop it. */
+    public LayerReader metered(IntConsumer meter) {
+        return new LayerReader(scheduler, files.metered(meter), sliceBytes);
+    }
+
+    void meter(int bytes) {
+        files.meter(bytes);
     }
 
     /** For each key that any layer holds, the newest layer's value. */

@@ -6,6 +6,9 @@ import almanac.engine.port.Scheduler;
 import almanac.format.Address;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
+import almanac.format.RowHashes;
+import almanac.format.RowSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +52,22 @@ public final class OpenFiles {
     /** Onto the heap, with nothing to release. Any thread may call this. */
     public CompletableFuture<KeyedFile> read(FileRef file) {
         return stored.readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of);
+    }
+
+    /** Fails unless the disk has room for all of these together, and for indexing the rows. */
+    public CompletableFuture<?> requireRoomFor(List<FileRef> files, RowSet rows) {
+        long bytes = rows.bytes()
+                + rows.files().stream().mapToLong(RowHashes::bytes).sum()
+                + files.stream()
+                        .filter(file -> file.address() instanceof Address.Stored && file.length() >= heapBytes)
+                        .mapToLong(FileRef::length)
+                        .sum();
+        return disk.hasRoomFor(bytes).thenAccept(fits -> {
+            if (!fits && bytes > 0) {
+                throw MappedFiles.full("The disk is too full for " + Math.ceilDiv(bytes, 1 << 20)
+                        + " MiB of the table's files. Drop tables, or add space or serving nodes.");
+            }
+        });
     }
 
     public void release(FileRef file) {

@@ -9,6 +9,7 @@ import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.KeyedWrites;
@@ -67,7 +68,7 @@ public final class PartUploads {
         keyed.checkUnlessRetried(table, draft.request(), () -> {
             log.checkRoom(table);
             if (Upload.of(node.catalog(), table).count() >= MAX_OPEN_PER_TABLE) {
-                throw ErrorCode.TOO_MANY_REQUESTS.because(
+                throw Budget.tooMany(
                         "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
             }
         });

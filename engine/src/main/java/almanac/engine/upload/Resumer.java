@@ -6,6 +6,7 @@ import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.Role;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Members;
@@ -82,11 +83,10 @@ final class Resumer {
             }
             boolean suspect = othersAttempts(record.get()).size() >= SUSPECT_ATTEMPTS;
             // An accepted commit can't be refused for want of a slot, so it waits for one.
-            if (isDue(record.get())
-                    && (!suspect || activeSuspects.isEmpty())
-                    && log.slots().hasRoomFor(tenant)
-                    && active.add(id)) {
-                log.slots().take(tenant, 1);
+            boolean due = isDue(record.get()) && (!suspect || activeSuspects.isEmpty()) && !active.contains(id);
+            Charge slot = due ? log.trySlot(tenant) : null;
+            if (slot != null) {
+                active.add(id);
                 if (suspect) {
                     activeSuspects.add(id);
                 }
@@ -97,7 +97,7 @@ final class Resumer {
                         node.scheduler().sleep(1000);
                     }
                     active.remove(id);
-                    log.slots().giveBack(tenant, 1);
+                    slot.close();
                 });
             }
         }

@@ -3,9 +3,12 @@ package almanac.engine.upload;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
+import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
@@ -14,9 +17,9 @@ import almanac.engine.commit.Remembered;
 import almanac.engine.commit.Request;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
+import almanac.engine.history.PageCost;
 import almanac.engine.history.Scans;
 import almanac.engine.quota.Quotas;
-import almanac.engine.quota.Shares;
 import almanac.engine.serve.Staging;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.ObjectWriter;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens uploads, and tells what became of them. */
 public final class UploadLog {
+    /** At most about so many files and parts are on their way in, or being built. */
     private static final int MAX_RUNNING = 1024;
 
     /** An edited row of an upload's report. */
@@ -46,12 +50,12 @@ public final class UploadLog {
     private final Barriers barriers;
     private final Workshop workshop;
     private final Map<Long, Arrivals> arrivals = new HashMap<>();
-    /** Files and parts on their way in, and uploads being built. */
-    private final Shares slots = new Shares(MAX_RUNNING);
+    private final Budget budget;
 
     private final Map<Long, UploadWorkflow> running = new HashMap<>();
 
-    public UploadLog(Node node, Writes writes, Quotas quotas, LocalTables local) {
+    public UploadLog(Node node, Writes writes, Quotas quotas, LocalTables local, Budget budget) {
+        this.budget = budget;
         this.node = node;
         this.writes = new UploadWrites(node, writes);
         this.quotas = quotas;
@@ -82,7 +86,7 @@ public final class UploadLog {
     }
 
     /** The rows that an upload counted. */
-    public Page<ReportedRow> report(TableName table, long id, @Nullable String cursor, int limit) {
+    public Page<ReportedRow> report(TableName table, long id, @Nullable String cursor, int limit, Charge charge) {
         Outcome.Ended end = status(table, id).end();
         Schema schema = end == null ? null : end.schema();
         if (end == null || schema == null) {
@@ -90,12 +94,13 @@ public final class UploadLog {
         }
         long fromHash = cursor == null ? 0 : Page.numbers(cursor, 1)[0];
         KeyHash hash = node.table(table).hash();
+        int most = PageCost.ofRowPairs(charge, schema, Run.layers(end.report()), limit);
         return History.unlessExpired(() -> Scans.page(
                 node,
                 Run.layers(end.report()),
                 hash,
                 fromHash,
-                limit,
+                most,
                 MergeCursor::next,
                 at -> new ReportedRow(at.key().text(), schema, Fate.decode(at.value())),
                 Page::cursor));
@@ -123,16 +128,22 @@ public final class UploadLog {
         return writes;
     }
 
-    Shares slots() {
-        return slots;
+    /** Null if the tenant's share has no room for another upload. */
+    @Nullable
+    Charge trySlot(String tenant) {
+        Charge charge = budget.open(tenant);
+        return charge.tryAdd(slotBytes()) ? charge : null;
     }
 
     <T> T inSlot(TableName table, Supplier<T> work) {
-        if (!slots.hasRoomFor(table.tenant())) {
-            throw ErrorCode.TOO_MANY_REQUESTS.because(
-                    "Too many of this tenant's uploads are running. Try again shortly.");
+        try (Charge _ = budget.charge(table.tenant(), slotBytes())) {
+            return work.get();
         }
-        return slots.holding(table.tenant(), 1, work);
+    }
+
+    /** An upload counts as heavy. Its rows are in the sorter's memory, which has a bound of its own. */
+    private long slotBytes() {
+        return Math.max(Limits.LIGHT_BYTES + 1, budget.bytes() / MAX_RUNNING);
     }
 
     /** Refuses a file before it is read, if the disks or the tenant's quotas have no room at all. Returns the bytes left. */

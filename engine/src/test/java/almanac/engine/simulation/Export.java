@@ -1,5 +1,8 @@
 package almanac.engine.simulation;
 
+import almanac.engine.Engine;
+import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
 import almanac.engine.history.Reads;
 import almanac.format.Cells;
 import almanac.format.Decoder;
@@ -24,6 +27,12 @@ final class Export implements Reads.Output {
     Export(Life reader, long pauseMillis) {
         this.reader = reader;
         this.pauseMillis = pauseMillis;
+    }
+
+    void read(Engine engine, TableName table, Long asked) {
+        try (Charge charge = engine.budget().open(table.tenant())) {
+            engine.reads().export(table, asked, this, charge);
+        }
     }
 
     @Override

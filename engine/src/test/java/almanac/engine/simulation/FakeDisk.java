@@ -32,6 +32,8 @@ final class FakeDisk implements MappedFiles {
     private final NavigableMap<String, byte[]> files;
     private final Set<String> opening = new HashSet<>();
     private final NavigableMap<String, byte[]> open = new TreeMap<>();
+    long capacityBytes = Integer.MAX_VALUE;
+
     private boolean broken;
     private boolean sound = true;
 
@@ -116,7 +118,13 @@ final class FakeDisk implements MappedFiles {
 
     @Override
     public long usableBytes() {
-        return Integer.MAX_VALUE;
+        return capacityBytes
+                - files.values().stream().mapToLong(bytes -> bytes.length).sum();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasRoomFor(long bytes) {
+        return CompletableFuture.completedFuture(bytes <= usableBytes());
     }
 
     @Override
@@ -144,6 +152,9 @@ final class FakeDisk implements MappedFiles {
                 byte[] bytes = Arrays.copyOf(kept, kept.length - Long.BYTES);
                 if (!Arrays.equals(kept, sealed(bytes))) {
                     bytes = content.get();
+                    if (bytes.length > usableBytes()) {
+                        throw MappedFiles.full("The disk is full.");
+                    }
                     files.put(name, sealed(bytes));
                 }
                 open.put(name, bytes);

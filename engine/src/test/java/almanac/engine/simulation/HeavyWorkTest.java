@@ -15,6 +15,7 @@ import almanac.engine.TableName;
 import almanac.engine.Tables;
 import almanac.engine.admit.Charge;
 import almanac.engine.commit.Edit;
+import almanac.engine.history.Reads;
 import almanac.engine.serve.Allowance;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
@@ -22,7 +23,10 @@ import almanac.format.Keys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HeavyWorkTest {
@@ -126,6 +130,94 @@ class HeavyWorkTest {
     }
 
     @Test
+    void smallBatchOverWideRowsIsCommittedAndListedWithinLittleRoom() {
+        Scene.small(scene -> {
+            scene.cluster.machine("commit-2").crash();
+            scene.replace("", wideFile(200, 200_000));
+            List<Long> peaks = new ArrayList<>();
+            // Less is left than the rows have, so neither node can hold them all.
+            List<Charge> others = Stream.of(scene.committer(), scene.front)
+                    .map(machine -> machine.engine.budget().open("third"))
+                    .toList();
+            others.forEach(charge -> charge.force(Machine.BUDGET_BYTES - (44 << 20)));
+            CompletableFuture<Long> patched = scene.start(patches(scene, 200));
+            while (!patched.isDone()) {
+                peaks.add(used(scene.committer()) - others.getFirst().bytes());
+                scene.outside.sleep(1);
+            }
+            assertThat(scene.outside.await(patched)).isEqualTo(2);
+            assertThat(Collections.max(peaks)).isBetween(1L << 20, 28L << 20);
+            List<Integer> parts = scene.call(engine -> Readers.charged(engine, charge -> {
+                List<Integer> sizes = new ArrayList<>();
+                Reads.Changes part = engine.reads().changes(TABLE, 1, 100, 0, charge);
+                for (;
+                        part != null;
+                        part = part.rest() == null ? null : part.rest().get()) {
+                    assertThat(part.through()).isEqualTo(2);
+                    part.changes()
+                            .forEach(change -> assertThat(change.row())
+                                    .containsEntry("a", "2")
+                                    .containsEntry("b", "x".repeat(200_000)));
+                    sizes.add(part.changes().size());
+                }
+                return sizes;
+            }));
+            assertThat(parts).hasSizeGreaterThan(2);
+            assertThat(parts.stream().mapToInt(size -> size).sum()).isEqualTo(200);
+            others.forEach(Charge::close);
+            awaitIdle(scene);
+        });
+    }
+
+    @Test
+    void batchThatWouldReadTooMuchIsRefused() {
+        Scene.small(scene -> {
+            scene.replace("", wideFile(1, 1_000_000));
+            List<Edit> edits = Collections.nCopies(300, Edit.of(Edit.Op.PATCH, "k0", Map.of("a", "2")));
+            assertRefused(ErrorCode.TOO_LARGE, () -> scene.send(batch(scene, edits)));
+            assertThat(scene.send(batch(scene, edits.subList(0, 100)))).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void slowExportsStopAtTheTenantsShareAndAnotherTenantStillExports() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            scene.replace("allow_schema_change=true", wideFile(60, 100_000));
+            List<CompletableFuture<Export>> flood = all(40, _ -> scene.export(null, 10_000));
+            scene.outside.sleep(3000);
+            assertThat(throttled(flood)).isBetween(15L, 30L);
+            assertThat(used(scene.front)).isLessThan(Machine.BUDGET_BYTES * 6 / 10);
+            Export other = new Export(scene.outside, 0);
+            scene.call(engine -> {
+                other.read(engine, OTHER, null);
+                return other;
+            });
+            assertThat(other.rows).hasSize(1);
+        });
+    }
+
+    @Test
+    void tableThatDoesNotFitADiskLeavesItsRoomToOthersUntilItFits() {
+        Scene.large(scene -> {
+            makeTables(scene);
+            Machine serving = holder(scene, TABLE);
+            serving.disk.capacityBytes = 4000;
+            scene.replace("", Scene.file(1000, "2"));
+            scene.outside.sleep(2000);
+            assertThat(serving.disk.usableBytes()).isGreaterThan(3000);
+            long version = scene.send(scene.upload(OTHER, "", Scene.file(40, "2")));
+            scene.cluster.within(
+                    1000,
+                    "the other table is loaded",
+                    () -> serving.engine.lookups().isHere(OTHER, version));
+            assertThat(Scene.copy(serving, "k0").version()).isEqualTo(1);
+            serving.disk.capacityBytes = Integer.MAX_VALUE;
+            scene.awaitCopy(serving);
+        });
+    }
+
+    @Test
     void heavyWriteIsNotPassedOnByACommitterThatDiedWithIt() {
         Scene.small(scene -> {
             makeTables(scene);
@@ -182,6 +274,23 @@ class HeavyWorkTest {
     private static CompletableFuture<Answer> lookUp(Scene scene, TableName table, long version, List<String> keys) {
         Lookups.Lookup lookup = new Lookups.Lookup(table, Keys.of(keys), version, Lookups.MAX_WAIT_MILLIS);
         return scene.front.serve(engine -> Readers.lookUp(engine, lookup));
+    }
+
+    private static String[] wideFile(int rows, int bytes) {
+        return Stream.concat(
+                        Stream.of("id,a,b"),
+                        IntStream.range(0, rows).mapToObj(row -> "k" + row + ",1," + "x".repeat(bytes)))
+                .toArray(String[]::new);
+    }
+
+    private static Ask patches(Scene scene, int rows) {
+        return batch(scene, all(rows, row -> Edit.of(Edit.Op.PATCH, "k" + row, Map.of("a", "2"))));
+    }
+
+    private static Ask batch(Scene scene, List<Edit> edits) {
+        return scene.auditor.ask(
+                scene.ledger,
+                new Batch(edits.stream().map(edit -> new Batch.Step(edit, null)).toList()));
     }
 
     private static long used(Machine machine) {

@@ -25,7 +25,9 @@ final class HeldEdits {
         List<Reads.HeldEdit> all = new ArrayList<>();
         String cursor = null;
         do {
-            Page<Reads.HeldEdit> page = engine.reads().heldEdits(table, onlyClashes, cursor, limit);
+            String from = cursor;
+            Page<Reads.HeldEdit> page = Readers.charged(
+                    engine, charge -> engine.reads().heldEdits(table, onlyClashes, from, limit, charge));
             all.addAll(page.items());
             cursor = page.next();
         } while (cursor != null);

@@ -199,7 +199,13 @@ final class Readers {
                 listed -> HeldEdits.check(ledger, firstStep, onlyClashes, listed));
     }
 
-    /** As a node's ports do it. */
+    /** Gives a request its charge, as a node's ports do. */
+    static <T> T charged(Engine engine, Function<Charge, T> request) {
+        try (Charge charge = engine.budget().open(Scene.TABLE.tenant())) {
+            return request.apply(charge);
+        }
+    }
+
     static Answer lookUp(Engine engine, Lookups.Lookup lookup) {
         try (Charge charge = engine.budget().open(lookup.table().tenant())) {
             Lookups.chargeTask(charge, lookup.keys());
@@ -214,7 +220,7 @@ final class Readers {
                 "history",
                 ledger,
                 Math.max(0, latest - limit),
-                engine -> engine.reads().commits(ledger.name, null, limit),
+                engine -> charged(engine, charge -> engine.reads().commits(ledger.name, null, limit, charge)),
                 page -> {
                     long version = page.items().getFirst().version();
                     assertThat(version).isGreaterThanOrEqualTo(latest);
@@ -236,7 +242,7 @@ final class Readers {
         return work.client.once(
                 "changes",
                 cluster.machines,
-                engine -> engine.reads().changes(ledger.name, after, limit, 300),
+                engine -> charged(engine, charge -> engine.reads().changes(ledger.name, after, limit, 300, charge)),
                 checking(ledger, () -> ledger.changesMayHaveExpired(after), page -> {
                     assertThat(page.through()).isGreaterThanOrEqualTo(Math.min(latest, after + 1));
                     List<String> expected = new ArrayList<>();
@@ -290,12 +296,13 @@ final class Readers {
         int limit = 3 + dice.below(40);
         long pauseMillis = dice.oneOf(0, 50, 1000);
         Function<Engine, Exported> request = engine -> {
-            Reads.RowPage page = engine.reads().rows(ledger.name, null, limit);
+            Reads.RowPage page = charged(engine, charge -> engine.reads().rows(ledger.name, null, limit, charge));
             Exported all = new Exported(
                     page.schema(), page.version(), new ArrayList<>(page.rows().items()));
             while (page.rows().next() != null) {
                 engine.node().scheduler().sleep(pauseMillis);
-                page = engine.reads().rows(ledger.name, page.rows().next(), limit);
+                String cursor = page.rows().next();
+                page = charged(engine, charge -> engine.reads().rows(ledger.name, cursor, limit, charge));
                 assertThat(page.version()).isEqualTo(all.version());
                 all.rows().addAll(page.rows().items());
             }
@@ -311,7 +318,7 @@ final class Readers {
         long oldest = asked == null ? latest : version;
         Export export = new Export(cluster.outside, dice.oneOf(0, 20, 1000));
         Function<Engine, Exported> request = engine -> {
-            engine.reads().export(ledger.name, asked, export);
+            export.read(engine, ledger.name, asked);
             return new Exported(export.schema, export.version, export.rows);
         };
         // An export that has begun holds a pin, which it loses only if the cleaner can't reach its node.

@@ -234,7 +234,7 @@ final class Scene {
     CompletableFuture<Export> export(Long version, long pauseMillis) {
         return front.serve(engine -> {
             Export export = new Export(outside, pauseMillis);
-            engine.reads().export(TABLE, version, export);
+            export.read(engine, TABLE, version);
             return export;
         });
     }

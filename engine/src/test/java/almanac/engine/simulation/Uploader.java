@@ -176,8 +176,10 @@ final class Uploader {
             List<UploadLog.ReportedRow> rows = new ArrayList<>();
             String cursor = null;
             do {
-                Page<UploadLog.ReportedRow> page =
-                        engine.builder().log().report(ask.table(), result.upload(), cursor, 16);
+                String from = cursor;
+                Page<UploadLog.ReportedRow> page = Readers.charged(
+                        engine,
+                        charge -> engine.builder().log().report(ask.table(), result.upload(), from, 16, charge));
                 rows.addAll(page.items());
                 cursor = page.next();
             } while (cursor != null);

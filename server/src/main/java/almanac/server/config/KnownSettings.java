@@ -21,6 +21,7 @@ final class KnownSettings {
             number("upload_idle_seconds", 1, TEN_YEARS_SECONDS),
             number("stall_seconds", 1, 86_400),
             number("cache_megabytes", 1, 1 << 20),
+            number("budget_megabytes", 32, 1 << 20),
             number("default_copies", 1, 1000),
             number("bulk_window_kib", 0, 1 << 20),
             number("delete_mib_per_second", 0, 1 << 20),

@@ -18,6 +18,14 @@ import org.slf4j.LoggerFactory;
 final class CopyDisk {
     private static final Logger LOG = LoggerFactory.getLogger(CopyDisk.class);
 
+    static final class FullException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        FullException() {
+            super("the disk is full; drop tables or add space");
+        }
+    }
+
     /** A file that is being written, perhaps over an old one. Closing it cuts off what is left of that. */
     static final class Draft implements ObjectStore.Sink, AutoCloseable {
         private final FileChannel channel;
@@ -52,11 +60,15 @@ final class CopyDisk {
     }
 
     /** The disk may be shared, so a base leaves room for edits and their runs, and a run for the pointer's log. */
-    Draft create(Path path, long expectedBytes, Address.Kind kind) throws IOException {
-        long wantedBytes = expectedBytes + (kind == Address.Kind.RUN ? reserveBytes / 4 : reserveBytes);
+    boolean hasRoomFor(long bytes, Address.Kind kind) throws IOException {
+        long wantedBytes = bytes + (kind == Address.Kind.RUN ? reserveBytes / 4 : reserveBytes);
         trash.makeRoom(wantedBytes);
-        if (disk.getUsableSpace() < wantedBytes) {
-            throw new IOException("the disk is full; drop tables or add space");
+        return disk.getUsableSpace() >= wantedBytes;
+    }
+
+    Draft create(Path path, long expectedBytes, Address.Kind kind) throws IOException {
+        if (!hasRoomFor(expectedBytes, kind)) {
+            throw new FullException();
         }
         return new Draft(
                 trash.reuse(path, expectedBytes)

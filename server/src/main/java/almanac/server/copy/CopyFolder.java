@@ -173,6 +173,20 @@ public final class CopyFolder implements MappedFiles {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasRoomFor(long bytes) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return disk.hasRoomFor(bytes, Address.Kind.BASE);
+                    } catch (IOException _) {
+                        // The download that follows will say what is wrong with the disk.
+                        return true;
+                    }
+                },
+                upkeep);
+    }
+
+    @Override
     public long usableBytes() {
         return disk.usableBytes();
     }
@@ -185,7 +199,10 @@ public final class CopyFolder implements MappedFiles {
     /** Notes a failure of the disk, and returns what to tell the work that met it. */
     public AlmanacException failed(Throwable cause) {
         failedAtNanos = System.nanoTime();
-        return ErrorCode.UNAVAILABLE.because("A copy can't be written to " + folder + ": " + cause.getMessage());
+        String message = "A copy can't be written to " + folder + ": " + cause.getMessage();
+        // Downloads that began together may each have found room.
+        boolean full = cause instanceof CopyDisk.FullException || disk.usableBytes() == 0;
+        return full ? MappedFiles.full(message) : ErrorCode.UNAVAILABLE.because(message);
     }
 
     @Override
@@ -369,6 +386,7 @@ public final class CopyFolder implements MappedFiles {
         try (FileChannel channel = FileChannel.open(path)) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
             verify.accept(bytes);
+            ReadAhead.turnOff(bytes);
             mapped.put(path, new Mapping(arena, bytes.byteSize(), offer));
             return bytes;
         } catch (IOException | RuntimeException e) {

@@ -2,25 +2,20 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
 import almanac.engine.history.Reads;
 import almanac.format.Cells;
 import almanac.format.Schema;
 import almanac.server.csv.CsvExport;
 import almanac.server.csv.InertCells;
-import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Sends an export. The reply's head waits for the first rows, so that an early failure still gets its own status. */
 final class ExportStream implements Reads.Output {
-    /** A piece is megabytes, so its reader gets this many stall timeouts before the version's files are let go. */
-    private static final int STALLS_PER_PIECE = 10;
 
     private final Exchange exchange;
     private final TableName table;
@@ -60,14 +55,8 @@ final class ExportStream implements Reads.Output {
 
     @Override
     public CompletableFuture<?> write(byte[] formatted) {
-        CompletableFuture<Void> written = new CompletableFuture<>();
-        exchange.onLoop(() -> Future.succeededFuture()
-                .compose(_ -> response().write(Exchange.wrap(formatted, formatted.length)))
-                .timeout(STALLS_PER_PIECE * exchange.capacity.stallMillis(), TimeUnit.MILLISECONDS)
-                .onSuccess(written::complete)
-                .onFailure(_ -> written.completeExceptionally(
-                        ErrorCode.REQUEST_TIMEOUT.because("The export was not read. Ask for it again."))));
-        return written;
+        return CompletableFuture.supplyAsync(this::response, exchange::onLoop)
+                .thenComposeAsync(_ -> exchange.write(formatted, formatted.length), exchange::onLoop);
     }
 
     /** On the event loop, once all rows are written. */

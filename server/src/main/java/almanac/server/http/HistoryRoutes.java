@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Commits, changes, pages of rows and exports. They read the store, so a builder answers and copies are spared. */
@@ -60,9 +61,9 @@ final class HistoryRoutes {
         TableName table = exchange.table();
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
-        return exchange.run(
-                () -> engine.reads().commits(table, cursor, limit),
-                page -> exchange.page("commits", page, this::commit));
+        return exchange.capacity
+                .run(() -> engine.reads().commits(table, cursor, limit, exchange.charge()))
+                .thenCompose(page -> SlicedReply.page(exchange, fields(), "commits", page, this::commit));
     }
 
     private CompletableFuture<Reply> changes(Exchange exchange) {
@@ -72,28 +73,34 @@ final class HistoryRoutes {
         long after = cursor == null ? options.number("after", 0) : Page.numbers(cursor, 1)[0];
         int limit = options.pageLimit();
         long waitMillis = Math.min(options.number("wait_ms", 0), MAX_POLL_MILLIS);
-        return exchange.run(() -> engine.reads().changes(table, after, limit, waitMillis), found -> {
-            Map<String, Object> reply = fields(
-                    "changes",
-                    found.changes().stream().map(HistoryRoutes::change).toList());
-            reply.put("version", found.through());
-            reply.put("next_cursor", found.more() ? exchange.cursorTo(Page.cursor(found.through())) : null);
-            return Reply.json(reply);
-        });
+        return exchange.capacity
+                .run(() -> engine.reads().changes(table, after, limit, waitMillis, exchange.charge()))
+                .thenCompose(found -> {
+                    Map<String, Object> reply = fields("version", found.through());
+                    reply.put("next_cursor", found.more() ? exchange.cursorTo(Page.cursor(found.through())) : null);
+                    return SlicedReply.listing(exchange, reply, "changes", itemsOf(found));
+                });
+    }
+
+    private static SlicedReply.Items itemsOf(Reads.Changes part) {
+        Supplier<Reads.Changes> rest = part.rest();
+        return new SlicedReply.Items(
+                part.changes().stream().map(HistoryRoutes::change).iterator(),
+                rest == null ? null : () -> itemsOf(rest.get()));
     }
 
     private CompletableFuture<Reply> rows(Exchange exchange) {
         TableName table = exchange.table();
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
-        return exchange.run(() -> engine.reads().rows(table, cursor, limit), page -> {
-            Map<String, Object> reply =
-                    fields("version", page.version(), "key", page.schema().key());
-            reply.put("columns", page.schema().columns());
-            reply.put("rows", page.rows().items());
-            reply.put("next_cursor", exchange.cursorTo(page.rows().next()));
-            return Reply.json(reply);
-        });
+        return exchange.capacity
+                .run(() -> engine.reads().rows(table, cursor, limit, exchange.charge()))
+                .thenCompose(page -> {
+                    Map<String, Object> reply = fields(
+                            "version", page.version(), "key", page.schema().key());
+                    reply.put("columns", page.schema().columns());
+                    return SlicedReply.page(exchange, reply, "rows", page.rows(), row -> row);
+                });
     }
 
     private CompletableFuture<Reply> heldEdits(Exchange exchange) {
@@ -101,9 +108,9 @@ final class HistoryRoutes {
         boolean onlyClashes = exchange.options().flag("clashes", false);
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
-        return exchange.run(
-                () -> engine.reads().heldEdits(table, onlyClashes, cursor, limit),
-                page -> exchange.page("edits", page, HistoryRoutes::heldEdit));
+        return exchange.capacity
+                .run(() -> engine.reads().heldEdits(table, onlyClashes, cursor, limit, exchange.charge()))
+                .thenCompose(page -> SlicedReply.page(exchange, fields(), "edits", page, HistoryRoutes::heldEdit));
     }
 
     private CompletableFuture<Reply> editMarks(Exchange exchange) {
@@ -114,8 +121,10 @@ final class HistoryRoutes {
                 throw ErrorCode.TOO_LARGE.because(
                         "Edits are looked up for at most " + MAX_MARKED_KEYS + " keys at once. Split the request.");
             }
-            return exchange.run(
-                    () -> engine.reads().editMarks(table, keys), marks -> Reply.json(fields("edits", marks)));
+            return exchange.capacity
+                    .run(() -> engine.reads().editMarks(table, keys, exchange.charge()))
+                    .thenCompose(marks -> SlicedReply.listing(
+                            exchange, fields(), "edits", new SlicedReply.Items(marks.iterator(), null)));
         });
     }
 
@@ -142,7 +151,7 @@ final class HistoryRoutes {
                 new ExportStream(exchange, table, exchange.options().flag("spreadsheet", false));
         return exchange.capacity
                 .run(() -> {
-                    engine.reads().export(table, version, stream);
+                    engine.reads().export(table, version, stream, exchange.charge());
                     return stream;
                 })
                 .thenApplyAsync(ExportStream::end, exchange::onLoop);

@@ -2,11 +2,15 @@ package almanac.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import almanac.engine.Page;
 import almanac.format.Encoder;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JSON that may be far larger than what it is made from. Workers render it a slice at a time, as fast as the client reads.
@@ -20,46 +24,74 @@ final class SlicedReply {
 
     private final Exchange exchange;
     private final Encoder out;
-    private final BooleanSupplier step;
     private final CompletableFuture<Reply> done = new CompletableFuture<>();
+    private BooleanSupplier step = () -> false;
+    private @Nullable Supplier<Items> rest;
+    private boolean hasItems;
 
-    private SlicedReply(Exchange exchange, Encoder out, BooleanSupplier step) {
+    private SlicedReply(Exchange exchange, Encoder out) {
         this.exchange = exchange;
         this.out = out;
-        this.step = step;
     }
 
     /** {@code step} adds at most about a slice to {@code out}, and says whether more follows. Any thread. */
     static CompletableFuture<Reply> send(Exchange exchange, long expectedBytes, Encoder out, BooleanSupplier step) {
-        return exchange.hold(COPIES * Math.min(expectedBytes, SLICE_BYTES)).thenCompose(_ -> {
-            SlicedReply reply = new SlicedReply(exchange, out, step);
-            reply.next();
-            return reply.done;
-        });
+        SlicedReply reply = new SlicedReply(exchange, out);
+        reply.step = step;
+        return reply.start(expectedBytes);
     }
 
+    /** Some of a list's items. {@code rest} is null at the end, and otherwise runs in a task. */
+    record Items(Iterator<?> some, @Nullable Supplier<Items> rest) {}
+
     /** An object of some fields, and last a list. Its items are made as they are written. */
-    static CompletableFuture<Reply> listing(
-            Exchange exchange, long expectedBytes, Map<String, Object> fields, String name, Iterator<?> items) {
-        Encoder out = new Encoder();
-        boolean[] begun = {false};
-        return send(exchange, expectedBytes, out, () -> {
-            if (!begun[0]) {
-                begun[0] = true;
-                fields.put(name, new int[0]);
-                Reply empty = Reply.json(fields);
-                out.raw(empty.body(), 0, empty.length() - "]}".length());
-            } else {
-                Reply item = Reply.json(items.next());
-                out.raw(item.body(), 0, item.length()).raw(new byte[] {','}, 0, items.hasNext() ? 1 : 0);
+    static CompletableFuture<Reply> listing(Exchange exchange, Map<String, Object> fields, String name, Items items) {
+        fields.put(name, new int[0]);
+        Reply empty = Reply.json(fields);
+        Encoder out = new Encoder().raw(empty.body(), 0, empty.length() - "]}".length());
+        // What the items were read from is on the charge by now, and tells whether they are few.
+        return new SlicedReply(exchange, out)
+                .list(items)
+                .start(exchange.charge().bytes());
+    }
+
+    static <T> CompletableFuture<Reply> page(
+            Exchange exchange, Map<String, Object> fields, String name, Page<T> page, Function<T, ?> item) {
+        fields.put("next_cursor", exchange.cursorTo(page.next()));
+        return listing(
+                exchange,
+                fields,
+                name,
+                new Items(page.items().stream().map(item).iterator(), null));
+    }
+
+    private SlicedReply list(Items items) {
+        step = () -> {
+            if (items.some().hasNext()) {
+                Reply item = Reply.json(items.some().next());
+                out.raw(new byte[] {','}, 0, hasItems ? 1 : 0).raw(item.body(), 0, item.length());
+                hasItems = true;
+                return true;
             }
-            out.raw(new byte[] {']', '}'}, 0, items.hasNext() ? 0 : 2);
-            return items.hasNext();
+            rest = items.rest();
+            out.raw(new byte[] {']', '}'}, 0, rest == null ? 2 : 0);
+            return false;
+        };
+        return this;
+    }
+
+    private CompletableFuture<Reply> start(long expectedBytes) {
+        return exchange.hold(COPIES * Math.min(expectedBytes, SLICE_BYTES)).thenCompose(_ -> {
+            next();
+            return done;
         });
     }
 
     private void next() {
-        CompletableFuture.supplyAsync(this::render, exchange.capacity.workers())
+        Supplier<Items> toRead = rest;
+        rest = null;
+        (toRead == null ? completedFuture(this) : exchange.capacity.run(toRead).thenApply(this::list))
+                .thenApplyAsync(SlicedReply::render, exchange.capacity.workers())
                 .thenComposeAsync(this::write, exchange::onLoop)
                 .exceptionally(done::completeExceptionally);
     }
@@ -69,7 +101,7 @@ final class SlicedReply {
         while (more && out.size() < SLICE_BYTES) {
             more = step.getAsBoolean();
         }
-        return more;
+        return more || rest != null;
     }
 
     private CompletableFuture<Boolean> write(boolean more) {

@@ -79,7 +79,7 @@ final class UploadReplies {
     }
 
     /** A row is listed once for each count that it is in. */
-    static Reply edits(Exchange exchange, Page<UploadLog.ReportedRow> page) {
+    static Page<Map<String, Object>> edits(Page<UploadLog.ReportedRow> page) {
         List<Map<String, Object>> edits = new ArrayList<>();
         for (UploadLog.ReportedRow row : page.items()) {
             if (row.fate().rebased()) {
@@ -95,7 +95,7 @@ final class UploadReplies {
                 edits.add(edit("overwritten", row));
             }
         }
-        return exchange.page("edits", new Page<>(edits, page.next()), edit -> edit);
+        return new Page<>(edits, page.next());
     }
 
     private static Map<String, Object> state(long upload, Upload.State state, long base) {

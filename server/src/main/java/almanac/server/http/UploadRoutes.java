@@ -152,9 +152,12 @@ final class UploadRoutes {
         long upload = id(exchange);
         String cursor = exchange.cursor();
         int limit = exchange.options().pageLimit();
-        return exchange.run(
-                () -> builder().log().report(table, upload, cursor, limit),
-                page -> UploadReplies.edits(exchange, page));
+        return exchange.capacity
+                .run(() -> builder().log().report(table, upload, cursor, limit, exchange.charge()))
+                .thenComposeAsync(
+                        page -> SlicedReply.page(
+                                exchange, Reply.fields(), "edits", UploadReplies.edits(page), edit -> edit),
+                        exchange.capacity.workers());
     }
 
     private CompletableFuture<Reply> undo(Exchange exchange) {

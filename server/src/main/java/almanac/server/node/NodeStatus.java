@@ -96,6 +96,13 @@ final class NodeStatus {
         details.put("config", config());
         details.put("identity", identity.status());
         details.put("background", background(engine.node().scheduler().troubles()));
+        details.put(
+                "budget",
+                Map.of(
+                        "bytes",
+                        engine.budget().bytes(),
+                        "used_bytes",
+                        engine.budget().usedBytes()));
         if (pointer != null) {
             details.put("pointer", pointer.status());
         }

@@ -121,7 +121,9 @@ public final class RunningNode implements AutoCloseable {
                         Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8)),
                 Trash.bytesPerSecond(cluster));
         // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
-        long budgetBytes = Runtime.getRuntime().maxMemory() / (parser == null ? 3 : 4);
+        long budgetBytes =
+                cluster.setting("budget_megabytes", Runtime.getRuntime().maxMemory() / (parser == null ? 3 : 4) >> 20)
+                        << 20;
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, parser, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         NodeStatus status = new NodeStatus(roster, self, engine, folders, identity, pointerService, storeService);

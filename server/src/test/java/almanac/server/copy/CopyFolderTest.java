@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
@@ -55,6 +56,19 @@ class CopyFolderTest {
     }
 
     @Test
+    void mappingIsAdvisedAsRandom() throws IOException {
+        CopyFolder copies = copies(NOBODY, 0);
+        copies.open(FILE, Route.STORE).join();
+        String mappings = Files.readString(Path.of("/proc/self/smaps"));
+        assertThat(mappings.substring(mappings.indexOf(onlyFile().toRealPath().toString()))
+                        .lines()
+                        .filter(line -> line.startsWith("VmFlags"))
+                        .findFirst()
+                        .orElseThrow())
+                .contains(" rr");
+    }
+
+    @Test
     void pageThatCannotBeReadFailsTheChecksumAndNotTheProcess() throws IOException {
         Path path = Files.write(folder.resolve("large"), new byte[1 << 20]);
         try (Arena arena = Arena.ofShared();
@@ -69,7 +83,9 @@ class CopyFolderTest {
     @Test
     void downloadLeavesTheReserveAloneButAFileThatIsThereNeedsNoRoom() throws IOException {
         CopyFolder full = copies(NOBODY, Long.MAX_VALUE / 2);
-        assertThatThrownBy(full.open(FILE, Route.STORE)::join).hasMessageContaining("the disk is full");
+        assertThatThrownBy(full.open(FILE, Route.STORE)::join)
+                .hasMessageContaining("the disk is full")
+                .matches(MappedFiles::isFull);
         assertThat(folder).isEmptyDirectory();
 
         restarted();

@@ -1,0 +1,125 @@
+package almanac.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class HeavyUseTest extends ApiContract {
+    private static final String WIDE = "v".repeat(500_000);
+
+    private final List<Wire> wires = new ArrayList<>();
+
+    @AfterEach
+    void closeWires() throws IOException {
+        for (Wire wire : wires) {
+            wire.close();
+        }
+    }
+
+    @Test
+    void heavyAnswerComesWholeFromACopyAndThroughAnotherNode() {
+        long version = replace("", "k,text\nwide," + WIDE + "\nsmall,\"a \"\"b\"\"\"\n")
+                .version();
+        String keys = "{'min_version':" + version + ",'keys':[" + "'wide','none','small',".repeat(8) + "'small']}";
+        for (Http node : List.of(http, via("commit-1"))) {
+            JsonNode rows = node.post(table + "/lookup", keys).ok().required("rows");
+            assertThat(rows.valueStream()
+                            .map(row -> row.path("text").asString("-").length()))
+                    .hasSize(25)
+                    .startsWith(WIDE.length(), 1, 5, WIDE.length())
+                    .endsWith(WIDE.length(), 1, 5, 5);
+            assertThat(node.get(table + "/rows/wide").ok().at("/row/text").asString())
+                    .isEqualTo(WIDE);
+        }
+    }
+
+    @Test
+    void batchStopsLookingOnceItHasAskedForTooMuch() {
+        long version = replace("", "k,text\nwide," + WIDE + "\n").version();
+        String lookup = "{'tenant':'%s','table':'prices','min_version':%d,'keys':[%s]}"
+                .formatted(tenantName, version, String.join(",", Collections.nCopies(140, "'wide'")));
+        JsonNode results = http.post(
+                        "/v1/lookup", "{'lookups':[" + String.join(",", Collections.nCopies(50, lookup)) + "]}")
+                .ok()
+                .required("results");
+        assertThat(results.valueStream()
+                        .map(result -> result.at("/error/message").asString()))
+                .hasSize(50)
+                .filteredOn(message -> message.startsWith("The reply would hold more"))
+                .hasSize(48);
+    }
+
+    @Test
+    void unreadAnswersFillOnlyTheTenantsShare() throws IOException {
+        long version = replace("", "k,text\nwide," + WIDE + "\nsmall,x\n").version();
+        String keys = "{\"min_version\":" + version + ",\"keys\":[" + "\"wide\",".repeat(39) + "\"wide\"]}";
+        String status = "";
+        while (!status.contains(" 429 ") && wires.size() < 12) {
+            wires.add(Wire.request(http, "POST " + table + "/lookup", "Content-Length: " + keys.length()));
+            status = wires.getLast().send(keys).line();
+        }
+        assertThat(status).contains(" 429 ");
+        http.get(table + "/rows/small").ok();
+        http.put(table + "/rows/small", "{'text':'y'}").ok();
+    }
+
+    @Test
+    void unfinishedRespCommandsFillOnlyTheTenantsShare() throws IOException {
+        var node = cluster.config().node("serve-1");
+        String keys = ("$2000\r\n" + "k".repeat(2000) + "\r\n").repeat(9000);
+        for (int client = 0; client < 10; client++) {
+            wires.add(new Wire(node.host(), node.respPort()));
+            assertThat(wires.getLast().send("AUTH " + http.token() + "\r\n").line())
+                    .isEqualTo("+OK");
+            wires.getLast().send("*9002\r\n$4\r\nECHO\r\n" + keys);
+        }
+        List<String> replies = new ArrayList<>();
+        for (Wire wire : wires) {
+            replies.add(wire.send("$1\r\nk\r\n").line().split(" ")[0]);
+        }
+        assertThat(replies).contains("-TOO_MANY_REQUESTS", "-INVALID_REQUEST");
+    }
+
+    @Test
+    void pagesAreSizedByTheirRepliesAndACommitOfAnySizeIsListedWhole() {
+        String columns = IntStream.range(0, 99)
+                .mapToObj(column -> "'" + column + "_".repeat(1000) + "'")
+                .collect(Collectors.joining(","));
+        http.put(table, "{'key':'k','columns':['k'," + columns + "]}").ok();
+        String edits = IntStream.range(0, 120)
+                .mapToObj(row -> "{'op':'put','key':'" + row + "','row':{}}")
+                .collect(Collectors.joining(","));
+        http.post(table + "/edits", "{'edits':[" + edits + "]}").ok();
+        assertThat(http.get(table + "/rows?limit=1000").ok().required("rows").size())
+                .isBetween(50, 100);
+        assertThat(column(http.all(table + "/rows?limit=1000", "rows"), "k"))
+                .hasSize(120)
+                .doesNotHaveDuplicates();
+        assertThat(http.get(table + "/changes?after=1").ok().required("changes"))
+                .hasSize(120);
+    }
+
+    @Test
+    void longPollsLeaveConnectionsForAnotherTenant() throws IOException {
+        long version = replace("", PRICES).version();
+        String poll = "GET " + table + "/changes?after=" + version + "&wait_ms=30000";
+        for (int client = 0; client < 4200; client++) {
+            wires.add(Wire.request(http, poll));
+        }
+        Http first = http;
+        String polled = table;
+        makeTenant(cluster);
+        replace("", PRICES).ok();
+        first.put(polled + "/rows/a", "{'price':'9'}").ok();
+        // Had the upload waited for it to end, it would have brought nothing.
+        assertThat(wires.getFirst().reply().ok().required("changes")).hasSize(1);
+    }
+}

@@ -1,0 +1,149 @@
+package almanac.engine.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
+import almanac.engine.admit.Portions;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
+import almanac.format.Commit;
+import almanac.format.Entry;
+import almanac.format.Key;
+import almanac.format.MergeCursor;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Slice;
+import almanac.format.Snapshot;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of changes. A page holds whole commits, and a small commit may patch many wide rows, so the last commit
+ * may be read in several parts.
+ */
+final class ChangeReader {
+    private final TableName name;
+    private final Node node;
+    private final Charge charge;
+    private final Portions portions;
+    private final long oldestVersion;
+
+    private @Nullable Table table;
+    /** What is left of the commit that is being read. */
+    private List<Map.Entry<Key, Value>> entries = List.of();
+
+    private long rowBytes;
+    private long nameBytes;
+
+    ChangeReader(TableName name, Node node, Charge charge, long oldestVersion) {
+        this.name = name;
+        this.node = node;
+        this.charge = charge;
+        this.portions = new Portions(node.layers(), charge);
+        this.oldestVersion = oldestVersion;
+    }
+
+    /** {@code commits} are those after {@code after}, in order. */
+    Reads.Changes page(Deque<Snapshot> commits, long after, long latest, int limit) {
+        List<Reads.Change> changes = new ArrayList<>();
+        long through = after;
+        while (!commits.isEmpty()
+                && entries.isEmpty()
+                && changes.size() < limit
+                && rowBytes + nameBytes < PageCost.PAGE_BYTES) {
+            Snapshot snapshot = commits.remove();
+            through++;
+            if (snapshot.commit().kind() == Commit.Kind.EDIT) {
+                begin(snapshot);
+                addRows(changes);
+            } else {
+                changes.add(new Reads.Change(snapshot.version(), snapshot.commit(), null, null, false));
+            }
+        }
+        // They take no memory yet, but the charge tells whether the reply is a light one.
+        charge.force(Math.min(nameBytes, Limits.LIGHT_BYTES));
+        return part(changes, through, through < latest);
+    }
+
+    private Reads.Changes part(List<Reads.Change> changes, long through, boolean more) {
+        return new Reads.Changes(
+                changes,
+                through,
+                more,
+                entries.isEmpty()
+                        ? null
+                        : () -> History.unlessExpired(() -> {
+                            charge.giveBack(rowBytes);
+                            rowBytes = 0;
+                            List<Reads.Change> rest = new ArrayList<>();
+                            addRows(rest);
+                            return part(rest, through, more);
+                        }));
+    }
+
+    private void begin(Snapshot snapshot) {
+        Run change = snapshot.commit().change();
+        long rows = change.inserts().rows() + change.deletes().rows();
+        charge.awaitInTurn(2 * change.bytes() + PageCost.ROW_BYTES * rows);
+        table = node.snapshots().withBase(snapshot);
+        nameBytes += PageCost.namesBytes(table.schema()) * rows;
+        MergeCursor at = node.layers().open(Run.layers(List.of(change)), table.hash(), Slice.ALL, Lane.PROMPT);
+        entries = new ArrayList<>();
+        while (at.next()) {
+            entries.add(Map.entry(at.key(), at.value()));
+        }
+    }
+
+    private void addRows(List<Reads.Change> changes) {
+        Table of = requireNonNull(table);
+        boolean hasFile = of.version() >= oldestVersion;
+        do {
+            Portions.Portion<Map<Key, byte[]>> fileRows = portions.next(entries.size(), (reader, count) -> {
+                List<Key> overFile = entries.subList(0, count).stream()
+                        .filter(entry -> hasFile && entry.getValue().needsFile())
+                        .map(Map.Entry::getKey)
+                        .toList();
+                return node.fileRows().find(reader, FileRows.Source.of(name, of), overFile, Lane.PROMPT);
+            });
+            long before = rowBytes;
+            for (Map.Entry<Key, Value> entry : entries.subList(0, fileRows.count())) {
+                String key = entry.getKey().text();
+                boolean partial = !hasFile && entry.getValue().needsFile();
+                byte[] cells = entry.getValue().cellsOver(fileRows.rows().get(entry.getKey()));
+                rowBytes += cells == null ? 0 : cells.length;
+                Map<String, String> row = cells == null ? null : new StoredRow(of.schema(), key, cells);
+                changes.add(new Reads.Change(
+                        of.version(),
+                        of.snapshot().commit(),
+                        key,
+                        partial ? patched(of.schema(), entry.getValue()) : row,
+                        partial));
+            }
+            charge.force(rowBytes - before);
+            entries = entries.subList(fileRows.count(), entries.size());
+        } while (!entries.isEmpty() && rowBytes < PageCost.PAGE_BYTES);
+    }
+
+    /** The cells that an entry's last version wrote, or null if that only cleared the key. */
+    private static @Nullable Map<String, String> patched(Schema schema, Value value) {
+        Entry entry = value.entry(schema.cellCount(), null);
+        List<String> names = schema.cellNames();
+        Map<String, String> cells = new LinkedHashMap<>();
+        for (int cell = 0; cell < names.size(); cell++) {
+            if (entry.cellVersions()[cell] == entry.version()) {
+                cells.put(names.get(cell), new String(entry.cell(cell), UTF_8));
+            }
+        }
+        return cells.isEmpty() && entry.rowVersion() == entry.version() ? null : cells;
+    }
+}

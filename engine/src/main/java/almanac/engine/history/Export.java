@@ -1,0 +1,69 @@
+package almanac.engine.history;
+
+import almanac.engine.Node;
+import almanac.engine.admit.Charge;
+import almanac.engine.storage.TableScan;
+import almanac.format.Records;
+import almanac.format.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes a table a slice at a time. It reads ahead only while its reader keeps up, and there is room. */
+final class Export {
+    private static final int MOST_SLICES = 5;
+    /** A reader that takes this long over a slice gains nothing from more being ready. */
+    private static final long SLOW_MILLIS = 200;
+    /** A slice is held as it is stored, as rows, and as text. */
+    private static final int COPIES = 3;
+
+    private final Node node;
+    private final Table table;
+    private final Charge charge;
+    private final long sliceCost;
+
+    /** Charges for the first slice. */
+    Export(Node node, Table table, Charge charge) {
+        this.node = node;
+        this.table = table;
+        this.charge = charge;
+        sliceCost = COPIES
+                * Math.min(
+                        PageCost.storedBytes(table.layers(), table.base().file().rowSet()),
+                        node.sizes().sliceBytes());
+        charge.awaitInTurn(sliceCost);
+    }
+
+    void write(TableScan scan, Reads.Output output) {
+        output.begin(table.version(), table.schema());
+        Deque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
+        int depth = 1;
+        while (scan.hasNext() || !ahead.isEmpty()) {
+            while (scan.hasNext() && ahead.size() < depth) {
+                ahead.add(scan.next(rows -> format(rows, output)));
+            }
+
+            CompletableFuture<?> written = output.write(node.await(ahead.remove()));
+            boolean isSlow = !node.scheduler().awaitDone(written, SLOW_MILLIS);
+            node.await(written);
+            if (isSlow && depth > 1) {
+                depth--;
+                charge.giveBack(sliceCost);
+            } else if (!isSlow && depth < MOST_SLICES && charge.tryAdd(sliceCost)) {
+                depth++;
+            }
+        }
+    }
+
+    private byte[] format(Records rows, Reads.Output output) {
+        List<byte[]> keys = new ArrayList<>();
+        List<byte[]> cells = new ArrayList<>();
+        while (rows.next()) {
+            keys.add(rows.key());
+            cells.add(rows.value());
+        }
+        return output.format(table.schema(), keys, cells);
+    }
+}

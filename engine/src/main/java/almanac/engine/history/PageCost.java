@@ -1,0 +1,58 @@
+package almanac.engine.history;
+
+import almanac.engine.admit.Charge;
+import almanac.format.Layer;
+import almanac.format.RowSet;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.List;
+
+/** Sizes a page by its reply, in which every row repeats the columns' names, and charges for it before it is read. */
+public final class PageCost {
+    static final int PAGE_BYTES = 8 << 20;
+    static final int ROW_BYTES = 200;
+
+    /** A page is held with the slices that it was cut from. */
+    private static final int COPIES = 3;
+
+    private static final int TEXT_BYTES = 100;
+
+    private PageCost() {}
+
+    /** Returns how many rows the page may have, if they stay in stored form. */
+    static int ofStoredRows(Charge charge, Table table, int limit) {
+        return charge(
+                charge, table.layers(), table.base().file().rowSet(), limit, ROW_BYTES + namesBytes(table.schema()));
+    }
+
+    /** The same, for items that each hold two rows as text. */
+    static int ofRowPairs(Charge charge, Table table, int limit) {
+        return charge(charge, table.layers(), table.base().file().rowSet(), limit, pairBytes(table.schema()));
+    }
+
+    public static int ofRowPairs(Charge charge, Schema schema, List<Layer> layers, int limit) {
+        return charge(charge, layers, RowSet.EMPTY, limit, pairBytes(schema));
+    }
+
+    static long storedBytes(List<Layer> layers, RowSet set) {
+        return set.recordBytes()
+                + layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
+    }
+
+    private static long pairBytes(Schema schema) {
+        return ROW_BYTES + 2 * (namesBytes(schema) + (long) TEXT_BYTES * schema.cellCount());
+    }
+
+    static long namesBytes(Schema schema) {
+        return schema.columns().stream().mapToLong(name -> name.length() + 6).sum();
+    }
+
+    private static int charge(Charge charge, List<Layer> layers, RowSet set, int limit, long itemBytes) {
+        int most = Math.clamp(PAGE_BYTES / itemBytes, 1, limit);
+        long rows = set.rows()
+                + layers.stream().mapToLong(layer -> layer.files().rows()).sum();
+        long bytes = storedBytes(layers, set);
+        charge.awaitInTurn(COPIES * Math.min(bytes, PAGE_BYTES) + Math.min(rows, most) * itemBytes);
+        return most;
+    }
+}
