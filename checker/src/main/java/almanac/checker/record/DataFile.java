@@ -28,6 +28,11 @@ public record DataFile(long seed, int span, @Nullable String extra, boolean cut)
 
     private static final String FILLER = "-".repeat(48);
 
+    /** From this span on, longer rows take a file past 32 MiB, where the cluster stores it in another way. */
+    private static final int HEAVY_SPAN = 135_000;
+
+    private static final String HEAVY_FILLER = "-".repeat(320);
+
     public static String key(int index) {
         return index % 7 == 3 ? index + ":é/ ?%+" : index + ":";
     }
@@ -44,9 +49,10 @@ public record DataFile(long seed, int span, @Nullable String extra, boolean cut)
         }
         String a = cell(random, USUAL);
         String b = cell(random, USUAL);
+        String c = index + (span < HEAVY_SPAN ? FILLER : HEAVY_FILLER);
         return extra != null
-                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER, extra, cell(random, ""))
-                : Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", index + FILLER);
+                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", c, extra, cell(random, ""))
+                : Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", c);
     }
 
     private String cell(SplittableRandom random, String usual) {
