@@ -37,6 +37,7 @@ public record Settings(
      * @param keyedBytes an upload with up to this much of records becomes one keyed file
      * @param rowFileBytes the records in each row file of a larger one
      * @param segmentBytes a committer moves to a new claim after writing this much
+     * @param differencePercent how large differences may grow beside their file, before an upload is stored whole
      */
     public record Sizes(
             int inlineBytes,
@@ -45,9 +46,10 @@ public record Settings(
             int runFileBytes,
             int keyedBytes,
             int rowFileBytes,
-            int segmentBytes) {
+            int segmentBytes,
+            int differencePercent) {
         public static final Sizes DEFAULT =
-                new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20, 16 << 20, 32 << 20);
+                new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20, 16 << 20, 32 << 20, 20);
     }
 
     /** What holds where neither an upload nor its table says otherwise. */

@@ -94,6 +94,16 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         return version == 0 ? nextVersion : oldestVersion;
     }
 
+    /** The same rows with adjacent differences merged. Unchanged unless all the inputs are still there. */
+    public Base compact(List<Run> inputs, Run output) {
+        if (!(content instanceof Live live)) {
+            return this;
+        }
+        FileLayer file = file().withDifferences(Run.substitute(file().differences(), inputs, output));
+        return new Base(
+                version, replacedAt, new Live(live.schema(), file, live.notes(), live.renames()), past, oldestVersion);
+    }
+
     /** The same base with files at other addresses. Notes move first, so that what copies need lies together. */
     public Base move(UnaryOperator<FileRef> noteFiles, UnaryOperator<FileRef> dataFiles) {
         if (!(content instanceof Live live)) {

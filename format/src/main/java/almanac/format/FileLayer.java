@@ -3,6 +3,7 @@ package almanac.format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The table's last file, which lies beneath all edits. Its rows are in keyed files if it is small, and otherwise in row
@@ -47,6 +48,13 @@ public record FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, lon
 
     public FileLayer withDifferences(List<Run> runs) {
         return new FileLayer(keyed, rowSet, runs, rows, endsWithLineBreak);
+    }
+
+    /** This file's differences, laid over another. */
+    public FileLayer over(FileLayer below) {
+        List<Run> runs =
+                Stream.concat(below.differences.stream(), differences.stream()).toList();
+        return new FileLayer(below.keyed, below.rowSet, runs, rows, endsWithLineBreak);
     }
 
     /** Row files are always objects of their own, and never move. */

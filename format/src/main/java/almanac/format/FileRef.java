@@ -32,7 +32,7 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
     }
 
     /** Ends a file of metadata with its checksum. */
-    static FileRef seal(Encoder content) {
+    public static FileRef seal(Encoder content) {
         byte[] file = Arrays.copyOf(content.array(), content.size() + FileLayout.TRAILER_BYTES);
         MemorySegment bytes = MemorySegment.ofArray(file);
         bytes.set(FileLayout.INT, content.size(), crc(bytes));

@@ -56,6 +56,15 @@ public final class IndexedRows {
         return Arrays.copyOfRange(list, 2 * Integer.BYTES, list.length);
     }
 
+    /** Whether any key is in several rows. A partition's list of those is never shorter than its two ints. */
+    boolean repeatsKeys() {
+        long emptyLists = (2L * Integer.BYTES) << layout.partitionBits;
+        return Arrays.stream(index)
+                        .mapToLong(file -> file.byteSize() - layout.fileBytes())
+                        .sum()
+                > emptyLists;
+    }
+
     /** Zeros fail it. */
     static int checkOfDuplicates(byte[] list) {
         CRC32C crc = new CRC32C();

@@ -43,4 +43,9 @@ public record RecordBatch(byte[] bytes, int[] starts, long[] hashes) {
     public Keys keys() {
         return Keys.of(count(), this::key);
     }
+
+    /** Before the first. */
+    public Records all() {
+        return new Records(bytes, starts[0], starts[count()]);
+    }
 }

@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Puts records that are all in memory into key order. Records are added by one thread at a time; then any threads may
- * each walk slices of their own.
+ * Puts records that are all in memory into key order. Any threads may add records, and then each walk slices of
+ * their own.
  */
 public final class RecordSorter {
     /** Takes one record of each key, in key order. */
@@ -23,7 +23,6 @@ public final class RecordSorter {
     private final KeyHash hash;
     private final int bits;
     private final Encoder[] slices;
-    private long bytes;
 
     /** The records are kept apart in slices of so many bits. */
     public RecordSorter(KeyHash hash, int bits) {
@@ -37,14 +36,12 @@ public final class RecordSorter {
         return bits;
     }
 
-    public long bytes() {
-        return bytes;
-    }
-
     public void addAll(Records records) {
         while (records.next()) {
-            records.copyTo(slices[bits == 0 ? 0 : KeyHash.partition(records.hash(hash), bits)]);
-            bytes += records.length();
+            Encoder slice = slices[bits == 0 ? 0 : KeyHash.partition(records.hash(hash), bits)];
+            synchronized (slice) {
+                records.copyTo(slice);
+            }
         }
     }
 

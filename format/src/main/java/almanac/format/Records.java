@@ -70,6 +70,15 @@ public final class Records {
         return Arrays.equals(bytes, keyStart, valueStart, key, 0, key.length);
     }
 
+    boolean hasKey(byte[] keys, int from, int length) {
+        return Arrays.equals(bytes, keyStart, valueStart, keys, from, from + length);
+    }
+
+    /** Whether two current records have the same key and value. */
+    boolean isLike(Records other) {
+        return Arrays.equals(bytes, start, end, other.bytes, other.start, other.end);
+    }
+
     public int length() {
         return end - start;
     }

@@ -26,6 +26,7 @@ public final class RowGroups {
     /** The two lengths that start a record. */
     private static final int MAX_LENGTH_BYTES = 6;
 
+    private static final int ROWS_WORTH_WALKING = 4;
     private static final int BUFFER_BYTES = 256 << 10;
     private static final Hasher64 CONTENT_HASH = Hashing.komihash5_0();
 
@@ -141,6 +142,13 @@ public final class RowGroups {
         return (int) FileLayout.INTS.get(group, position + Integer.BYTES) & 0xffffff;
     }
 
+    private int firstRowAt(int offset) {
+        if (offset + HEADER_BYTES > bytes.byteSize()) {
+            throw damage();
+        }
+        return bytes.get(FileLayout.INT, offset + Integer.BYTES) & 0xffffff;
+    }
+
     static int padded(int groupBytes) {
         return groupBytes + (-groupBytes & (1 << ALIGNMENT_BITS) - 1);
     }
@@ -190,6 +198,24 @@ public final class RowGroups {
             row = firstRow(group, 0);
             records = new Records(group, HEADER_BYTES, length);
             return records.next();
+        }
+
+        /** Moves on to a later row. The groups between are not checked: a wrong length leads to one that fails. */
+        public void skipTo(int wanted) {
+            if (wanted - row > ROWS_WORTH_WALKING) {
+                int last = nextOffset;
+                for (int at = last; at < bytes.byteSize() && firstRowAt(at) <= wanted; at += padded(groupBytes(at))) {
+                    last = at;
+                }
+                if (last != nextOffset) {
+                    nextOffset = last;
+                    records = new Records(group, 0, 0);
+                }
+            }
+            while (row < wanted && next()) {}
+            if (row != wanted) {
+                throw damage();
+            }
         }
 
         /** At the current row. */

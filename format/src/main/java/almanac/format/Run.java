@@ -1,6 +1,7 @@
 package almanac.format;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -33,6 +34,20 @@ public record Run(FileSet inserts, FileSet deletes, long newest) {
             bytes += run.bytes();
         }
         return bytes;
+    }
+
+    /** The runs with one in the place of some adjacent others. Unchanged unless all of those are there. */
+    public static List<Run> substitute(List<Run> runs, List<Run> inputs, Run output) {
+        int first = Collections.indexOfSubList(runs, inputs);
+        if (first < 0) {
+            return runs;
+        }
+        List<Run> result = new ArrayList<>(runs.subList(0, first));
+        if (!output.isEmpty()) {
+            result.add(output);
+        }
+        result.addAll(runs.subList(first + inputs.size(), runs.size()));
+        return result;
     }
 
     public long bytes() {

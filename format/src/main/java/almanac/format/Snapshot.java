@@ -3,7 +3,6 @@ package almanac.format;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +54,10 @@ public record Snapshot(
 
     /** The same rows with adjacent runs of edits or outcomes merged. Unchanged unless all the inputs are still there. */
     public Snapshot compact(List<Run> inputs, Run output, long purged) {
-        List<Run> newEdits = substitute(edits, inputs, output);
+        List<Run> newEdits = Run.substitute(edits, inputs, output);
         long newPurged = newEdits.equals(edits) ? purgedThrough : Math.max(purgedThrough, purged);
         return new Snapshot(
-                version, seed, base, newEdits, substitute(outcomes, inputs, output), newPurged, commit, links);
+                version, seed, base, newEdits, Run.substitute(outcomes, inputs, output), newPurged, commit, links);
     }
 
     /** Adds a run of outcomes, and forgets the runs in which all are from before a revision. */
@@ -101,8 +100,8 @@ public record Snapshot(
     }
 
     public static Snapshot decode(byte[] file) {
-        // Format 1 has the same fields. It differs in that no entry of its runs leaves a cell to the file.
-        Decoder in = new Decoder(file).expectFormat(file[0] == 1 ? 1 : FORMAT_VERSION, "a snapshot");
+        int format = file[0] == 1 ? 1 : FORMAT_VERSION;
+        Decoder in = new Decoder(file).expectFormat(format, "a snapshot");
         return new Snapshot(
                 in.number(),
                 in.number(),
@@ -110,7 +109,7 @@ public record Snapshot(
                 in.list(Run::decode),
                 in.list(Run::decode),
                 in.number(),
-                Commit.decode(in),
+                Commit.decode(in, format),
                 in.list(from -> new Link(from.number(), FileRef.decode(from), from.number())));
     }
 
@@ -130,16 +129,6 @@ public record Snapshot(
 
     private static int level(long version) {
         return Math.min(TOP_LINK_LEVEL, Long.numberOfTrailingZeros(version) / LINK_STRIDE_BITS);
-    }
-
-    private static List<Run> substitute(List<Run> runs, List<Run> inputs, Run output) {
-        int first = Collections.indexOfSubList(runs, inputs);
-        if (first < 0) {
-            return runs;
-        }
-        List<Run> result = append(runs.subList(0, first), output);
-        result.addAll(runs.subList(first + inputs.size(), runs.size()));
-        return result;
     }
 
     private static List<Run> append(List<Run> runs, Run run) {

@@ -15,6 +15,7 @@ import almanac.engine.port.PointerStore;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
+import almanac.format.FileChanges;
 import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.KeyHash;
@@ -166,9 +167,11 @@ final class Draft {
     }
 
     /** Makes the next version from another base. */
-    void replace(Commit.Kind kind, String token, long upload, long rows, Base base, List<Run> edits) {
+    void replace(
+            Commit.Kind kind, String token, long upload, @Nullable FileChanges changes, Base base, List<Run> edits) {
         long now = node.scheduler().wallMillis();
-        Commit commit = new Commit(kind, revision, now, List.of(token), upload, rows, Commit.NO_CHANGE);
+        long rows = base.file().rows();
+        Commit commit = new Commit(kind, revision, now, List.of(token), upload, rows, changes, Commit.NO_CHANGE);
         Snapshot next = table.snapshot().replace(stored(), commit, base.encode(), edits);
         set(new Table(next.numbered(base.version()), base));
     }

@@ -54,15 +54,22 @@ final class Merges {
     }
 
     void startDue(TableWriter.Committed state) {
-        startDue(state.table().snapshot().edits(), state.pointer().generation());
-        startDue(state.table().snapshot().outcomes(), state.pointer().generation());
+        Snapshot snapshot = state.table().snapshot();
+        long generation = state.pointer().generation();
+        for (List<Run> runs : List.of(snapshot.edits(), snapshot.outcomes())) {
+            List<Run> inputs = Tiers.due(free(runs), Long.MAX_VALUE);
+            if (!inputs.isEmpty() && (runs.size() > MAX_RUNS || !dueInline(runs).equals(inputs))) {
+                start(inputs, generation);
+            }
+        }
+        List<Run> differences = state.table().base().file().differences();
+        List<Run> due = differences.size() < Tiers.FAN_IN ? List.of() : Tiers.due(free(differences), Long.MAX_VALUE);
+        if (!due.isEmpty()) {
+            start(due, generation);
+        }
     }
 
-    private void startDue(List<Run> runs, long generation) {
-        List<Run> inputs = Tiers.due(free(runs), Long.MAX_VALUE);
-        if (inputs.isEmpty() || (runs.size() <= MAX_RUNS && dueInline(runs).equals(inputs))) {
-            return;
-        }
+    private void start(List<Run> inputs, long generation) {
         busy.addAll(inputs);
         debt.addAndGet(inputs.size());
         node.scheduler().start("merge", () -> {

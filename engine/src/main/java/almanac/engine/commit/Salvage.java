@@ -51,7 +51,12 @@ final class Salvage {
         } else if (operation instanceof Operation.OpenUpload(Upload upload, SmallFile _)) {
             // Unlike a drop that was asked for, this keeps the table's settings.
             draft.replace(
-                    Commit.Kind.DROP, upload.request().token(), 0, 0, draft.nextBase(Base.NONE.content()), List.of());
+                    Commit.Kind.DROP,
+                    upload.request().token(),
+                    0,
+                    null,
+                    draft.nextBase(Base.NONE.content()),
+                    List.of());
         } else {
             operations.apply(draft).apply(operation);
         }

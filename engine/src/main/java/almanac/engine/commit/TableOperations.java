@@ -56,7 +56,7 @@ final class TableOperations {
     private Outcome create(Request request, Schema schema) {
         if (!table.exists()) {
             Base base = table.base().create(draft.nextVersion(), schema);
-            draft.replace(Commit.Kind.CREATE, request.token(), 0, 0, base, List.of());
+            draft.replace(Commit.Kind.CREATE, request.token(), 0, null, base, List.of());
             placement.giveHolders();
         } else if (!table.schema().hasShapeOf(schema)) {
             throw ErrorCode.TABLE_EXISTS.because("The table exists with key "
@@ -73,7 +73,8 @@ final class TableOperations {
         node.catalog().awaitRevision(draft.generation());
         byte[] settings =
                 Placement.FAMILY.encoder().apply(node.placement(draft.name()).heldBy(List.of()));
-        draft.replace(Commit.Kind.DROP, request.token(), 0, 0, draft.nextBase(new Base.Dropped(settings)), List.of());
+        draft.replace(
+                Commit.Kind.DROP, request.token(), 0, null, draft.nextBase(new Base.Dropped(settings)), List.of());
         draft.transaction().replace(placement.record(), null);
         return new Outcome.Committed(draft.table().version());
     }
@@ -111,8 +112,12 @@ final class TableOperations {
         // A deletion that was needless over one file hides a row of the next.
         boolean isOverSameFile = compact.purgedThrough() == 0
                 || compact.baseVersion() == table.base().version();
+        Base base = table.base().compact(compact.inputs(), compact.output());
+        if (!base.equals(table.base())) {
+            merged = merged.move(base.encode(), UnaryOperator.identity(), UnaryOperator.identity());
+        }
         if (isOverSameFile && !merged.equals(table.snapshot()) && draft.guard(compact.guards())) {
-            draft.set(new Table(merged, table.base()));
+            draft.set(new Table(merged, base));
         }
         return new Outcome.Done();
     }

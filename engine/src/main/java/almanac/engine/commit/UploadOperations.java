@@ -5,6 +5,7 @@ import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.history.History;
+import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Rebaser;
@@ -12,11 +13,14 @@ import almanac.engine.rewrite.Replacement;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.engine.upload.UploadResult;
+import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
+import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.Run;
 import almanac.format.Table;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -163,14 +167,14 @@ final class UploadOperations {
         return new Rebaser(node, draft.name(), replacement, null).advance(table, soFar);
     }
 
-    private Outcome.Ended replaceBase(
-            Upload upload, Replacement replacement, Rebased rebased, @Nullable String digest) {
+    private Outcome.Ended replaceBase(Upload upload, Replacement built, Rebased rebased, @Nullable String digest) {
+        Replacement replacement = !upload.isRestore() && repeatsPreviousFile(built) ? built.unchanged() : built;
         draft.replace(
                 upload.isRestore() ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request().token(),
                 upload.id(),
-                replacement.file().rows(),
-                draft.nextBase(rebased.contentOf(replacement)),
+                replacement.changes(),
+                draft.nextBase(rebased.contentOf(table, replacement)),
                 rebased.editsOver(table, replacement));
         if (upload.isRestore()
                 && table.base().content() instanceof Base.Dropped dropped
@@ -181,5 +185,22 @@ final class UploadOperations {
         }
         UploadResult result = UploadResult.of(upload, draft.table().version(), table, replacement, rebased, null);
         return result.end(Upload.State.COMMITTED, rebased, digest);
+    }
+
+    /** Whether a file that came for the pack is, byte for byte, the one that the store and the copies have already. */
+    private boolean repeatsPreviousFile(Replacement replacement) {
+        List<FileRef> previous = table.base().file().files();
+        List<FileRef> files = replacement.file().files();
+        if (replacement.changes() != null
+                || previous.size() != 1
+                || files.size() != 1
+                || !(files.getFirst().address() instanceof Address.Inline(byte[] bytes))
+                || !files.getFirst().at(previous.getFirst().address()).equals(previous.getFirst())
+                || !replacement.schema().equals(table.schema())) {
+            return false;
+        }
+        return node.await(node.files()
+                .readOnce(previous.getFirst(), ObjectStore.Lane.PROMPT)
+                .handle((stored, _) -> Arrays.equals(stored, bytes)));
     }
 }

@@ -47,9 +47,12 @@ public record Rebased(
         return concat(keepsRuns ? table.snapshot().edits() : replacement.carried(), edits);
     }
 
-    public Base.Live contentOf(Replacement replacement) {
+    public Base.Live contentOf(Table table, Replacement replacement) {
         return new Base.Live(
-                replacement.schema(), replacement.file(), concat(replacement.notes(), notes), replacement.renames());
+                replacement.schema(),
+                replacement.fileOver(table),
+                concat(replacement.notes(), notes),
+                replacement.renames());
     }
 
     Rebased and(

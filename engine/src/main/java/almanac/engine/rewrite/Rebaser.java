@@ -132,7 +132,7 @@ public final class Rebaser {
         /** The rows of a row set come a few megabytes at a time, however small their entries. */
         private void meet(Meetings.Batch batch, Meetings meetings) {
             FileRows.Source old = FileRows.Source.of(name, table);
-            FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.file());
+            FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.fileOver(table));
             for (int next = 0; next < batch.keys().size(); ) {
                 int from = next;
                 var oldEnd = node.scheduler()
@@ -163,7 +163,7 @@ public final class Rebaser {
             var notes = find.apply(Run.layers(table.base().notes()));
             var restored = find.apply(Run.layers(replacement.carried()));
             var old = find.apply(table.base().file().layers());
-            var fresh = find.apply(replacement.file().layers());
+            var fresh = find.apply(replacement.fileOver(table).layers());
             return new Meetings.Batch(
                     keys,
                     entries,

@@ -1,21 +1,52 @@
 package almanac.engine.rewrite;
 
 import almanac.format.Address;
+import almanac.format.Commit;
+import almanac.format.FileChanges;
 import almanac.format.FileLayer;
 import almanac.format.FileRef;
+import almanac.format.FileSet;
 import almanac.format.Rename;
+import almanac.format.RowSet;
 import almanac.format.Run;
 import almanac.format.Schema;
+import almanac.format.Table;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What takes a base's place: columns and a file. A restore also carries the edits and notes that its version had.
  *
  * @param renames turn the table's columns into their namesakes in {@code schema}
+ * @param changes unless this is null, {@code file} has only a difference from the previous file
  */
-public record Replacement(Schema schema, List<Rename> renames, FileLayer file, List<Run> carried, List<Run> notes) {
+public record Replacement(
+        Schema schema,
+        List<Rename> renames,
+        FileLayer file,
+        @Nullable FileChanges changes,
+        List<Run> carried,
+        List<Run> notes) {
     public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
-        return new Replacement(schema, renames, file, List.of(), List.of());
+        return new Replacement(schema, renames, file, null, List.of(), List.of());
+    }
+
+    /** A file of so many rows, as its difference from the previous one. */
+    public static Replacement ofDifference(
+            Schema schema, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
+        List<Run> runs = run.isEmpty() ? List.of() : List.of(run);
+        FileLayer file = new FileLayer(FileSet.EMPTY, RowSet.EMPTY, runs, rows, endsWithLineBreak);
+        return new Replacement(schema, List.of(), file, changes, List.of(), List.of());
+    }
+
+    /** For a file that has turned out to be the previous one. */
+    public Replacement unchanged() {
+        return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak());
+    }
+
+    /** All of its file. The table's may be moved and merged during an upload, so a difference doesn't name that itself. */
+    public FileLayer fileOver(Table table) {
+        return changes == null ? file : file.over(table.base().file());
     }
 
     public long inlineBytes() {

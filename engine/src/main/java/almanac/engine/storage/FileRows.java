@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import static java.util.Objects.requireNonNullElse;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Catalog;
@@ -42,8 +43,16 @@ public final class FileRows {
     /** A builder may first have to fetch the files and index them. */
     private static final long OPENING_MILLIS = 3_600_000;
 
-    /** One file of a table. */
-    public record Source(TableName table, long seed, FileLayer file) {
+    /**
+     * One file of a table.
+     *
+     * @param mayOpen whether a builder fetches and indexes its row files, if no holder answers
+     */
+    public record Source(TableName table, long seed, FileLayer file, boolean mayOpen) {
+        public Source(TableName table, long seed, FileLayer file) {
+            this(table, seed, file, true);
+        }
+
         public static Source of(TableName name, Table table) {
             return new Source(name, table.snapshot().seed(), table.base().file());
         }
@@ -147,6 +156,9 @@ public final class FileRows {
                 CompletableFuture.anyOf(answer, CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))));
         if (answer.isDone()) {
             return scheduler.await(answer);
+        }
+        if (!source.mayOpen()) {
+            throw ErrorCode.UNAVAILABLE.because("No copy of " + source.table() + " answers. Try again.");
         }
         String builder = members.with(Role.BUILD).contains(self)
                 ? self

@@ -79,6 +79,11 @@ public final class LocalTables {
         }
     }
 
+    /** Ends a {@link Local#keep}. */
+    public void forget(RowSet set) {
+        sets.forget(set);
+    }
+
     public boolean isAtHand(RowSet set) {
         return sets.isOpen(set);
     }

@@ -3,8 +3,10 @@ package almanac.engine.storage;
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.format.Address;
+import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.KeyHash;
+import almanac.format.Layer;
 import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
@@ -42,11 +44,14 @@ public final class RunWriter {
                 && run.bytes() <= node.sizes().runFileBytes()
                 && run.files().stream().allMatch(file -> file.address() instanceof Address.Inline)) {
             RunBuffer all = new RunBuffer();
+            // As layers of a file, whose values are copied unread. Not every run's values start with a version.
+            List<Layer> layers = FileLayer.layersOf(List.of(run));
             for (Slice slice : Slice.ALL.split(partitionBits)) {
-                MergeCursor cursor = node.layers().open(Run.layers(List.of(run)), hash, slice, ObjectStore.Lane.BULK);
+                MergeCursor cursor = node.layers().open(layers, hash, slice, ObjectStore.Lane.BULK);
                 node.compute(() -> all.addAll(cursor, _ -> true));
             }
-            return RunBuffer.toRun(List.of(saveLarge(node.compute(() -> all.take(0)), 0)));
+            Run joined = RunBuffer.toRun(List.of(saveLarge(node.compute(() -> all.take(0)), 0)));
+            return new Run(joined.inserts(), joined.deletes(), run.newest());
         }
         return RunBuffer.toRun(Stream.of(partitions)
                 .map(files -> saveLarge(files, partitionBits))

@@ -16,6 +16,7 @@ import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.task.Permits;
 import almanac.engine.upload.Upload;
+import almanac.format.FileLayer;
 import almanac.format.Key;
 import almanac.format.KeyHash;
 import almanac.format.Layer;
@@ -48,6 +49,8 @@ public final class Compactor {
 
     /** Chooses, a slice at a time, the records that a merge keeps. */
     public interface Sieve {
+        Sieve ALL = (_, _) -> _ -> true;
+
         Predicate<MergeCursor> forSlice(List<Layer> layers, Slice slice);
     }
 
@@ -96,7 +99,10 @@ public final class Compactor {
         node.catalog().awaitRevision(merge.generation());
         Table table = node.table(merge.table());
         int firstEdit = Collections.indexOfSubList(table.snapshot().edits(), merge.inputs());
-        if (firstEdit < 0 && Collections.indexOfSubList(table.snapshot().outcomes(), merge.inputs()) < 0) {
+        boolean isOfFile = Collections.indexOfSubList(table.base().file().differences(), merge.inputs()) >= 0;
+        if (firstEdit < 0
+                && !isOfFile
+                && Collections.indexOfSubList(table.snapshot().outcomes(), merge.inputs()) < 0) {
             return false;
         }
         long purgeThrough = firstEdit == 0 ? forgettableVersion(merge.table(), table) : 0;
@@ -111,8 +117,10 @@ public final class Compactor {
                                     : at.value().holdsNothing()));
         };
         try (Output output = new Output()) {
-            Run run = merge(node, Run.layers(merge.inputs()), table.hash(), output::objects, sieve);
-            if (firstEdit >= 0 && output.claim != null) {
+            Run run = isOfFile
+                    ? merge(node, FileLayer.layersOf(merge.inputs()), table.hash(), output::objects, Sieve.ALL)
+                    : merge(node, Run.layers(merge.inputs()), table.hash(), output::objects, sieve);
+            if ((firstEdit >= 0 || isOfFile) && output.claim != null) {
                 Staging staging = new Staging(node, merge.table(), output.claim.guard());
                 staging.add(run.files());
                 staging.await();

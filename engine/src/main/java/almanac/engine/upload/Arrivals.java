@@ -8,11 +8,13 @@ import java.util.Map;
 /** What a builder knows of one upload across its parts. All of it can be worked out again. */
 final class Arrivals {
     final Staging staging;
+    final Likeness likeness;
     private final Map<Integer, Long> bytesByPart = new HashMap<>();
     private long bytes;
 
-    Arrivals(Staging staging, Map<Integer, Versioned<Part>> saved) {
+    Arrivals(Staging staging, Likeness likeness, Map<Integer, Versioned<Part>> saved) {
         this.staging = staging;
+        this.likeness = likeness;
         saved.forEach((number, part) -> note(number, part.get().recordBytes()));
     }
 

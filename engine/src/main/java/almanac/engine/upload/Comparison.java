@@ -59,8 +59,8 @@ final class Comparison {
     static Preview of(Node node, LocalTables local, Table table, Replacement replacement, List<Run> edits) {
         Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
         RowSet oldRows = table.base().file().rowSet();
-        RowSet newRows = replacement.file().rowSet();
-        List<Layer> newLayers = Table.layers(edits, replacement.file());
+        RowSet newRows = replacement.fileOver(table).rowSet();
+        List<Layer> newLayers = Table.layers(edits, replacement.fileOver(table));
         try (LocalTables.Local before = local.open(own, table.hash(), table.layers(), oldRows);
                 LocalTables.Local after = local.open(replacement.schema(), table.hash(), newLayers, newRows)) {
             Comparison comparison = new Comparison(before.view(), after.view());

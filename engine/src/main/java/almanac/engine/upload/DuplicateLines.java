@@ -27,6 +27,10 @@ final class DuplicateLines {
 
     /** The same refusal, with the lines if both are known. */
     static AlmanacException locate(Node node, AlmanacException refusal, List<Received> parts) {
+        if (parts.stream().anyMatch(part -> part.repeated() != null)) {
+            // The rows that were only marked have left no trace of their lines.
+            return refusal;
+        }
         String key = String.valueOf(refusal.problem().details().get("key"));
         byte[] wanted = key.getBytes(UTF_8);
         byte[] firstCells = null;

@@ -36,6 +36,9 @@ public record Part(
         boolean gzip) {
     public static final Family<Part> FAMILY = Family.of("part/", Part.class);
 
+    /** A file up to this size stays in the record. */
+    static final int INLINE_BYTES = 512;
+
     /**
      * @param schemaFile the columns in which its rows are. A long header is an object of its own
      * @param schemaPrint their fingerprint

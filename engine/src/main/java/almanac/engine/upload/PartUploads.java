@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class PartUploads {
     private static final int MAX_OPEN_PER_TABLE = 100;
 
-    private static final int INLINE_SCHEMA_BYTES = 512;
-
     private record Open(String kind, UploadOptions options) {}
 
     private record Put(long upload, int part) {}
@@ -60,6 +58,7 @@ public final class PartUploads {
     }
 
     public void start() {
+        log.start();
         resumer.start();
     }
 
@@ -109,8 +108,7 @@ public final class PartUploads {
             Received received = log.receiver(record, objects)
                     .receive(intake, schema, arrivals.bytesBeside(number), () -> checkedTable(openRecord(table, id)));
             FileRef columns = schema.toFile();
-            FileRef stored =
-                    columns.length() <= INLINE_SCHEMA_BYTES ? columns : objects.save(Address.Kind.PART, columns);
+            FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
             Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
             Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), body.sum());
             Outcome outcome = keyed.once(table, request, transaction -> {

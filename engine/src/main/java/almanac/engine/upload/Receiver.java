@@ -8,8 +8,11 @@ import almanac.engine.port.RowParser;
 import almanac.engine.quota.Quotas;
 import almanac.engine.serve.Staging;
 import almanac.engine.storage.ObjectWriter;
-import almanac.format.RowFile;
+import almanac.format.Address;
+import almanac.format.CorruptFileException;
+import almanac.format.FileRef;
 import almanac.format.Schema;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,15 +34,17 @@ final class Receiver {
     private final Upload upload;
     private final ObjectWriter objects;
     private final Staging staging;
+    private final Likeness likeness;
     private long checkedMillis;
 
-    Receiver(Node node, Workshop workshop, Upload upload, ObjectWriter objects, Staging staging) {
+    Receiver(Node node, Workshop workshop, Upload upload, ObjectWriter objects, Arrivals arrivals) {
         this.node = node;
         this.outbox = workshop.outbox();
         this.quotas = workshop.quotas();
         this.upload = upload;
         this.objects = objects;
-        this.staging = staging;
+        this.staging = arrivals.staging;
+        this.likeness = arrivals.likeness;
         this.checkedMillis = node.nowMillis();
     }
 
@@ -49,22 +54,32 @@ final class Receiver {
      */
     Received receive(Intake intake, Schema schema, long earlierBytes, Runnable check) {
         long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
-        RowParser.Reading<RowFile.Frames> reading = intake.read(schema, Packing::new);
+        RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(likeness.viewFor(schema)));
+        Repeats repeats = new Repeats();
         LineNumbers lines = LineNumbers.NONE;
         long rows = 0;
         try (RowFileWriter files = writer()) {
             for (var next = next(reading, files, check); next.isPresent(); next = next(reading, files, check)) {
-                RowParser.Chunk<RowFile.Frames> chunk = next.get();
+                RowParser.Chunk<Matched> chunk = next.get();
+                Matched matched = likeness.consider(chunk.value(), schema);
+                repeats.add(matched.repeated());
                 lines = lines.then(rows, chunk.lines(), upload.resumable() ? MAX_PART_JUMPS : MAX_FILE_JUMPS);
                 rows += chunk.rows();
-                roomBytes -= chunk.value().recordBytes();
+                roomBytes -= matched.fresh().recordBytes();
                 Limits.checkUpload(rows, /* bytes= */ 0);
                 if (roomBytes < 0) {
                     throw quotas.noRoom(upload.table());
                 }
-                files.add(chunk.value());
+                files.add(matched.fresh());
             }
-            return new Received(files.finish(), rows, lines, node.await(reading.end()));
+            List<FileRef> saved = files.finish();
+            FileRef repeated = repeats.isEmpty() ? null : node.compute(repeats::toFile);
+            if (repeated != null && upload.resumable() && repeated.length() > Part.INLINE_BYTES) {
+                repeated = objects.save(Address.Kind.PART, repeated);
+            }
+            return new Received(saved, rows, lines, node.await(reading.end()), repeated);
+        } catch (CorruptFileException e) {
+            throw likeness.damaged();
         }
     }
 
@@ -78,7 +93,11 @@ final class Receiver {
                 objects,
                 sizes.rowFileBytes(),
                 upload.resumable() ? 0 : sizes.keyedBytes(),
-                upload.options().dryRun() ? _ -> {} : file -> staging.offer(file, seed));
+                file -> {
+                    if (!upload.options().dryRun() && !likeness.isComparing()) {
+                        staging.offer(file, seed);
+                    }
+                });
     }
 
     private <T> Optional<RowParser.Chunk<T>> next(RowParser.Reading<T> reading, RowFileWriter files, Runnable check) {
@@ -93,19 +112,5 @@ final class Receiver {
             files.saveWhatIsDue();
         } while (!arrived);
         return node.await(next);
-    }
-
-    static final class Packing implements RowParser.Handler<RowFile.Frames> {
-        private final RowFile.Packer packer = new RowFile.Packer();
-
-        @Override
-        public void accept(byte[] records, int length, int rows) {
-            packer.addFrame(records, length, rows);
-        }
-
-        @Override
-        public RowFile.Frames finish() {
-            return packer.take();
-        }
     }
 }

@@ -101,7 +101,7 @@ final class SavedParts {
                     return packer.take();
                 }));
             }
-            return new Received(files.finish(), part.rows(), part.lines(), part.totals());
+            return new Received(files.finish(), part.rows(), part.lines(), part.totals(), null);
         }
     }
 

@@ -55,10 +55,10 @@ final class SmallFiles {
         List<String> header = intake.header();
         Table table = node.table(draft.table());
         Schema schema = draft.schemaFor(table, header);
-        RowParser.Reading<RowFile.Frames> reading = intake.read(schema, Receiver.Packing::new);
+        RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(null));
         List<RowFile.Frames> frames = new ArrayList<>();
         for (var next = node.await(reading.next()); next.isPresent(); next = node.await(reading.next())) {
-            frames.add(next.get().value());
+            frames.add(next.get().value().fresh());
         }
         FileRef rows = RowFile.seal(frames);
         if (rows.rows() == 0 || rows.recordBytes() > node.sizes().keyedBytes()) {

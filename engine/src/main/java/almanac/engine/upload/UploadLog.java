@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
@@ -32,6 +34,7 @@ import almanac.format.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,10 @@ public final class UploadLog {
         this.quotas = quotas;
         this.workshop = Workshop.of(node, this.writes, quotas, local);
         this.barriers = new Barriers(node);
+    }
+
+    void start() {
+        workshop.previousFiles().start();
     }
 
     public UploadStatus status(TableName table, long id) {
@@ -184,38 +191,42 @@ public final class UploadLog {
     }
 
     <T> T run(Versioned<Upload> record, Function<UploadWorkflow, T> attempt) {
-        UploadWorkflow workflow = new UploadWorkflow(node, workshop, record, staging(record));
+        // The first attempt at a commit carries on with what the parts have staged and opened.
+        Arrivals known =
+                Objects.requireNonNullElseGet(arrivals.remove(record.get().id()), () -> newArrivals(record));
+        UploadWorkflow workflow = new UploadWorkflow(node, workshop, record, known);
         running.put(record.get().id(), workflow);
         try {
             return attempt.apply(workflow);
         } finally {
             running.remove(record.get().id(), workflow);
+            known.likeness.close();
         }
     }
 
     /** For the parts of an upload. */
     Receiver receiver(Versioned<Upload> record, ObjectWriter objects) {
-        return new Receiver(node, workshop, record.get(), objects, arrivals(record).staging);
+        return new Receiver(node, workshop, record.get(), objects, arrivals(record));
     }
 
     Arrivals arrivals(Versioned<Upload> record) {
-        return arrivals.computeIfAbsent(
-                record.get().id(), id -> new Arrivals(newStaging(record), Part.all(node.catalog(), id)));
+        return arrivals.computeIfAbsent(record.get().id(), _ -> newArrivals(record));
     }
 
     void forgetEndedArrivals() {
-        arrivals.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
+        for (long id : List.copyOf(arrivals.keySet())) {
+            if (!Upload.isRecorded(node.catalog(), id)) {
+                requireNonNull(arrivals.remove(id)).likeness.close();
+            }
+        }
     }
 
-    /** The first attempt at a commit carries on with what the parts have staged. */
-    private Staging staging(Versioned<Upload> record) {
-        Arrivals known = arrivals.remove(record.get().id());
-        return known != null ? known.staging : newStaging(record);
-    }
-
-    private Staging newStaging(Versioned<Upload> record) {
-        TableName table = record.get().table();
-        return new Staging(node, table, record.unchanged());
+    private Arrivals newArrivals(Versioned<Upload> record) {
+        Upload upload = record.get();
+        return new Arrivals(
+                new Staging(node, upload.table(), record.unchanged()),
+                new Likeness(node, workshop, upload),
+                Part.all(node.catalog(), upload.id()));
     }
 
     private static AlmanacException notFound() {

@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.commit.Outcome;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Replacement;
+import almanac.format.FileChanges;
 import almanac.format.Schema;
 import almanac.format.Table;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the file's distinct keys
  * @param previousRows those of the previous file
  * @param schema null only in a result that 0.1.0 saved
+ * @param changes against the previous file, if the upload was stored as a difference
  * @param preview only for a dry run, whose {@code version} is the one that it was compared with
  */
 public record UploadResult(
@@ -24,6 +26,7 @@ public record UploadResult(
         long previousRows,
         @Nullable Schema schema,
         Rebased.Counts edits,
+        @Nullable FileChanges changes,
         @Nullable Preview preview) {
 
     public static UploadResult of(
@@ -42,6 +45,7 @@ public record UploadResult(
                 before.base().file().rows(),
                 replacement.schema(),
                 rebased.counts(),
+                replacement.changes(),
                 preview);
     }
 

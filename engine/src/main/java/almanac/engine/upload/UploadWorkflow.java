@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Open</b> ({@link Uploads}): the committer records it with its base, before the file is read.
  *   <li><b>Receive</b> ({@link Receiver}): the rows are packed into row files as they arrive. Each is saved and then
  *       fetched by the copies, while edits flow on.
- *   <li><b>Build</b> ({@link FileBuilder}): the copies index the row files. A small table is sorted instead.
+ *   <li><b>Build</b> ({@link FileBuilder}): the copies index the row files. A small table is sorted instead, and a file
+ *       that is much like the previous one becomes a {@link Difference}.
  *   <li><b>Rebase</b>: the table's edits are rebased, then those that came meanwhile, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
@@ -55,6 +56,7 @@ final class UploadWorkflow {
     private final Node node;
     private final Workshop workshop;
     private final ObjectWriter objects;
+    private final Arrivals arrivals;
     private final Staging staging;
     private final Upload upload;
     private final PointerStore.Condition guard;
@@ -63,13 +65,14 @@ final class UploadWorkflow {
     private int files;
     private int filesDone;
 
-    UploadWorkflow(Node node, Workshop workshop, Versioned<Upload> record, Staging staging) {
+    UploadWorkflow(Node node, Workshop workshop, Versioned<Upload> record, Arrivals arrivals) {
         this.node = node;
         this.workshop = workshop;
         this.upload = record.get();
         this.guard = record.unchanged();
         this.objects = new ObjectWriter(node, upload.id(), upload.progress().epoch());
-        this.staging = staging;
+        this.arrivals = arrivals;
+        this.staging = arrivals.staging;
     }
 
     Upload upload() {
@@ -96,37 +99,51 @@ final class UploadWorkflow {
     }
 
     Received receive(Intake intake, Schema schema) {
-        return new Receiver(node, workshop, upload, objects, staging).receive(intake, schema, 0, this::checkedTable);
+        return new Receiver(node, workshop, upload, objects, arrivals).receive(intake, schema, 0, this::checkedTable);
     }
 
     RowFileWriter writer() {
-        return new Receiver(node, workshop, upload, objects, staging).writer();
+        return new Receiver(node, workshop, upload, objects, arrivals).writer();
     }
 
     /** The parts are in order. */
     Replacement build(Schema schema, List<Received> parts) {
         checkSize(parts);
-        RowSet set =
+        RowSet fresh =
                 new RowSet(parts.stream().flatMap(part -> part.files().stream()).toList());
-        files = Math.max(1, set.files().size());
-        long seed = checkedTable().snapshot().seed();
-        FileBuilder builder = new FileBuilder(node, upload, seed);
+        files = Math.max(1, fresh.files().size());
         boolean endsWithLineBreak =
                 parts.stream().noneMatch(part -> part.totals().endsInsideLine());
-        FileLayer file;
         try {
-            if (set.recordBytes() <= node.sizes().keyedBytes()) {
-                file = FileLayer.keyed(new FileSet(List.of(sortAndSave(builder, set))), endsWithLineBreak);
+            Repeats repeats = Repeats.of(node, parts);
+            DifferenceBuilder differences =
+                    new DifferenceBuilder(node, workshop, upload, arrivals.likeness, checkedTable());
+            Replacement built = differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
+            if (built != null) {
+                checkRoom(built.fileOver(checkedTable()).bytes());
             } else {
-                checkRoom(set.bytes());
-                index(set, seed, true);
-                file = builder.indexed(set, endsWithLineBreak, objects);
+                RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
+                built = Replacement.of(schema, upload.renames(checkedTable()), whole(all, endsWithLineBreak));
             }
+            filesDone = files;
+            return built;
         } catch (AlmanacException e) {
             throw e.code() == ErrorCode.DUPLICATE_KEY ? DuplicateLines.locate(node, e, parts) : e;
         }
-        filesDone = files;
-        return Replacement.of(schema, upload.renames(checkedTable()), file);
+    }
+
+    private FileLayer whole(RowSet rows, boolean endsWithLineBreak) {
+        long seed = checkedTable().snapshot().seed();
+        FileBuilder builder = new FileBuilder(node, upload, seed);
+        if (rows.recordBytes() <= node.sizes().keyedBytes()) {
+            return FileLayer.keyed(new FileSet(List.of(sortAndSave(builder, rows))), endsWithLineBreak);
+        }
+        checkRoom(rows.bytes());
+        RowSet saved = new RowSet(rows.files().stream()
+                .map(file -> file.address() instanceof Address.Inline ? objects.save(Address.Kind.BASE, file) : file)
+                .toList());
+        index(saved, seed, true);
+        return builder.indexed(saved, endsWithLineBreak, objects);
     }
 
     /** Nothing of a dry run goes to the copies, so this node opens its files itself when it needs them. */
@@ -156,12 +173,13 @@ final class UploadWorkflow {
                 source.schema(),
                 renames,
                 file,
+                null,
                 carried,
                 copy(Run.layers(source.base().notes()), source.hash()));
     }
 
     private List<Run> copy(List<Layer> layers, KeyHash hash) {
-        Run merged = Compactor.merge(node, layers, hash, () -> objects, (_, _) -> _ -> true);
+        Run merged = Compactor.merge(node, layers, hash, () -> objects, Compactor.Sieve.ALL);
         return merged.isEmpty() ? List.of() : List.of(merged);
     }
 

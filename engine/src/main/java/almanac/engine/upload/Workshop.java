@@ -9,8 +9,17 @@ import almanac.engine.task.Permits;
  * What all of a builder's uploads share.
  *
  * @param sorts bounds the small tables that are sorted in memory at once
+ * @param largeSorts the same for differences that are larger than those, each up to {@code differenceBytes}
  */
-record Workshop(UploadWrites writes, Quotas quotas, Outbox outbox, Permits sorts, LocalTables local) {
+record Workshop(
+        UploadWrites writes,
+        Quotas quotas,
+        Outbox outbox,
+        Permits sorts,
+        Permits largeSorts,
+        long differenceBytes,
+        LocalTables local,
+        PreviousFiles previousFiles) {
     static Workshop of(Node node, UploadWrites writes, Quotas quotas, LocalTables local) {
         long memoryBytes = node.settings().cacheBytes();
         int sorts = Math.clamp(memoryBytes / 2 / node.sizes().keyedBytes(), 1, 8);
@@ -21,6 +30,9 @@ record Workshop(UploadWrites writes, Quotas quotas, Outbox outbox, Permits sorts
                         node.scheduler(),
                         Math.max(memoryBytes, 4L * node.sizes().rowFileBytes())),
                 new Permits(node.scheduler(), sorts),
-                local);
+                new Permits(node.scheduler(), 1),
+                Math.max(2 * memoryBytes, node.sizes().keyedBytes()),
+                local,
+                new PreviousFiles(node, local));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.upload.Preview;
 import almanac.engine.upload.UploadResult;
+import almanac.format.FileChanges;
 import almanac.reference.Count;
 import almanac.reference.Edited;
 import almanac.reference.Incoming;
@@ -65,6 +66,11 @@ final class Replaced {
                 .as("created, rows and previous rows")
                 .isEqualTo(List.of(
                         !before.exists(), incoming.size().rows(), before.size().rows()));
+        if (result.changes() != null) {
+            assertThat(result.changes())
+                    .as("against the previous file")
+                    .isEqualTo(changes(before.file(), incoming.file()));
+        }
         Map<Count, Long> counts = counts(result.edits());
         for (Count count : Count.values()) {
             assertThat(counts.get(count))
@@ -78,19 +84,25 @@ final class Replaced {
 
     /** Of a dry run. */
     void check(Preview preview) {
-        Map<String, Map<String, String>> was = before.rows();
         Map<String, Map<String, String>> after = result(_ -> false).rows();
+        FileChanges expected = changes(before.rows(), after);
+        assertThat(List.of(preview.changed(), preview.removed()))
+                .as("changed and removed, of %s", this)
+                .isEqualTo(List.of(expected.changed(), expected.removed()));
+        assertThat(preview.added())
+                .as("added")
+                .isBetween(
+                        expected.added(),
+                        expected.added() + result(_ -> true).rows().size() - after.size());
+    }
+
+    private static FileChanges changes(Map<String, Map<String, String>> was, Map<String, Map<String, String>> after) {
         long added =
                 after.keySet().stream().filter(key -> !was.containsKey(key)).count();
         long changed = after.keySet().stream()
                 .filter(key -> was.containsKey(key) && !was.get(key).equals(after.get(key)))
                 .count();
-        assertThat(List.of(preview.changed(), preview.removed()))
-                .as("changed and removed, of %s", this)
-                .isEqualTo(List.of(changed, was.size() + added - after.size()));
-        assertThat(preview.added())
-                .as("added")
-                .isBetween(added, added + result(_ -> true).rows().size() - after.size());
+        return new FileChanges(added, changed, was.size() + added - after.size());
     }
 
     static Map<Count, Long> counts(Rebased.Counts counts) {

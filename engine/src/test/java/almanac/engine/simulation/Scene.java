@@ -44,7 +44,7 @@ final class Scene {
     static final TableName TABLE = new TableName("acme", "prices");
 
     /** No file fits into a pack, and no merge into a commit. */
-    private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 12, 30, 20_000);
+    private static final Settings.Sizes TINY = new Settings.Sizes(24, 24, 500, 1000, 12, 30, 20_000, 20);
 
     interface OpenUpload {
         /** Sends the file and commits it. */
@@ -82,6 +82,11 @@ final class Scene {
     /** With those sizes, and the default history. */
     static void largeForADay(Consumer<Scene> script) {
         play(DAY_MILLIS, TINY, 8, script);
+    }
+
+    /** With sizes that put a thousand rows into a dozen row files, and a short history. */
+    static void nightly(Consumer<Scene> script) {
+        play(SHORT_HISTORY_MILLIS, new Settings.Sizes(100, 100, 2000, 4000, 3000, 3000, 20_000, 20), 50, script);
     }
 
     private static void play(long historyMillis, Settings.Sizes sizes, int rowsPerChunk, Consumer<Scene> script) {

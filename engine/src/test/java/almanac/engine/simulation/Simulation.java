@@ -36,7 +36,8 @@ final class Simulation {
                 dice.oneOf(400, 32 << 20),
                 Math.min(inlineBytes / 2, 2000),
                 Math.min(inlineBytes / 3 + 10, 1000),
-                dice.oneOf(4000, 100_000));
+                dice.oneOf(4000, 100_000),
+                dice.oneOf(20, 300, 5000));
         return new Settings(
                 dice.any(),
                 dice.oneOf(2000, 5000, 10_000),

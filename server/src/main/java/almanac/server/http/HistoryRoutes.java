@@ -169,6 +169,7 @@ final class HistoryRoutes {
         item.put("inserts", commit.change().inserts().rows());
         item.put("deletes", commit.change().deletes().rows());
         item.put("rows", commit.rows());
+        UploadReplies.putChanges(commit.fileChanges(), item);
         item.put("upload", upload(commit));
         return item;
     }

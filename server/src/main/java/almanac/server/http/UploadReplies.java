@@ -12,6 +12,7 @@ import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.UploadResult;
 import almanac.engine.upload.UploadStatus;
 import almanac.format.Fate;
+import almanac.format.FileChanges;
 import almanac.format.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,7 @@ final class UploadReplies {
         reply.put("kept_edits", result.edits().kept());
         reply.put("overwritten_edits", result.edits().overwritten());
         reply.put("clashes", result.edits().clashes());
+        putChanges(result.changes(), reply);
         Preview preview = result.preview();
         if (preview != null) {
             reply.put("dry_run", true);
@@ -46,6 +48,12 @@ final class UploadReplies {
             reply.put("samples", preview.samples());
         }
         return reply;
+    }
+
+    static void putChanges(@Nullable FileChanges changes, Map<String, Object> reply) {
+        if (changes != null) {
+            reply.putAll(fields("added", changes.added(), "changed", changes.changed(), "removed", changes.removed()));
+        }
     }
 
     static Reply status(UploadStatus status) {

@@ -1,0 +1,58 @@
+package almanac.engine.upload;
+
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.task.Tasks;
+import almanac.format.Decoder;
+import almanac.format.Encoder;
+import almanac.format.FileRef;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
+
+/** The numbers of the previous file's rows that an upload repeats. One thread at a time, or any that only read. */
+final class Repeats {
+    private static final int FORMAT_VERSION = 1;
+    private static final int READS_AT_ONCE = 16;
+
+    private final RoaringBitmap rows = new RoaringBitmap();
+
+    /** Those of all the parts. */
+    static Repeats of(Node node, List<Received> parts) {
+        List<FileRef> files =
+                parts.stream().map(Received::repeated).filter(Objects::nonNull).toList();
+        Repeats all = new Repeats();
+        Tasks.forEach(node.scheduler(), files.size(), READS_AT_ONCE, index -> {
+            byte[] file = node.await(node.files().readOnce(files.get(index), ObjectStore.Lane.BULK));
+            byte[] bitmap = new Decoder(file)
+                    .expectFormat(FORMAT_VERSION, "a list of repeated rows")
+                    .bytes();
+            all.add(new ImmutableRoaringBitmap(ByteBuffer.wrap(bitmap)).toRoaringBitmap());
+        });
+        return all;
+    }
+
+    void add(@Nullable RoaringBitmap more) {
+        if (more != null) {
+            rows.or(more);
+        }
+    }
+
+    boolean isEmpty() {
+        return rows.isEmpty();
+    }
+
+    RoaringBitmap rows() {
+        return rows;
+    }
+
+    FileRef toFile() {
+        rows.runOptimize();
+        ByteBuffer bitmap = ByteBuffer.allocate(rows.serializedSizeInBytes());
+        rows.serialize(bitmap);
+        return FileRef.seal(new Encoder().number(FORMAT_VERSION).bytes(bitmap.array()));
+    }
+}

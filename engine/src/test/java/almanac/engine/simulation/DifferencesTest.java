@@ -1,0 +1,180 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.port.Body;
+import almanac.engine.upload.UploadResult;
+import almanac.format.FileChanges;
+import almanac.format.FileLayer;
+import almanac.format.FileRef;
+import almanac.format.RowSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that are much like the previous one. The {@link Auditor} compares each version with the model. */
+class DifferencesTest {
+    private static final String VALUE = "x".repeat(40);
+    private static final int ROWS = 1000;
+    private static final int KEYED_ROWS = 60;
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void nightlyFileSharesThePreviousOnesRowFiles(boolean inParts, boolean shuffled) {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            RowSet before = layer(scene).rowSet();
+            scene.patch("k7", "a=edited");
+            rows.set(500, "k500,new");
+            rows.remove(900);
+            rows.add(300, "added,new");
+            if (shuffled) {
+                Collections.shuffle(rows, new Random(1));
+            }
+
+            UploadResult result = send(scene, inParts, rows);
+
+            assertThat(result.changes()).isEqualTo(new FileChanges(1, 1, 1));
+            assertThat(scene.snapshot().commit().fileChanges()).isEqualTo(result.changes());
+            assertThat(layer(scene).rowSet()).isEqualTo(before);
+            assertThat(scene.rows())
+                    .hasSize(ROWS)
+                    .contains("k7,edited", "k500,new", "added,new")
+                    .noneMatch(row -> row.startsWith("k900,"));
+            scene.settle();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, KEYED_ROWS, ROWS})
+    void identicalFileAddsNoFile(int count) {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, count);
+            FileLayer before = layer(scene);
+
+            assertThat(send(scene, false, rows).changes()).isEqualTo(FileChanges.NONE);
+            assertThat(layer(scene)).isEqualTo(before);
+            scene.settle();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {KEYED_ROWS, ROWS})
+    void differencesAreMergedAndInTheEndFolded(int count) {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, count);
+            Random random = new Random(2);
+            List<Integer> layers = new ArrayList<>();
+            int differences = 0;
+            for (int night = 0; night < 30; night++) {
+                for (int change = 0; change <= count / 200; change++) {
+                    rows.remove(random.nextInt(rows.size()));
+                    // Keys that an earlier night added or removed come and go.
+                    String key = "k" + random.nextInt(count + 20) + ",";
+                    rows.removeIf(row -> row.startsWith(key));
+                    rows.add(random.nextInt(rows.size()), key + night + VALUE);
+                }
+                differences += send(scene, night % 2 == 0, rows).changes() == null ? 0 : 1;
+                scene.outside.sleep(500);
+                layers.add(layer(scene).differences().size());
+                assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
+            }
+            assertThat(differences).isBetween(15, 29);
+            assertThat(layers).allMatch(runs -> runs <= 6);
+            scene.settle();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fileThatChangesCharacterHalfwayIsStoredWhole(boolean inParts) {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            rows.set(3, "k3,changed last night");
+            send(scene, inParts, rows);
+            for (int row = ROWS / 2; row < ROWS; row++) {
+                rows.set(row, "k" + row + ",y" + VALUE);
+            }
+
+            assertThat(send(scene, inParts, rows).changes()).isNull();
+            assertThat(layer(scene).differences()).isEmpty();
+            assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
+            scene.settle();
+        });
+    }
+
+    @Test
+    void rowThatDiffersFromARepeatedOneIsADuplicate() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            rows.add("k5," + VALUE);
+            assertThat(send(scene, false, rows).rows()).isEqualTo(ROWS);
+
+            rows.add("k6,other");
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> send(scene, false, rows));
+        });
+    }
+
+    @Test
+    void undoAndRestoreCrossDifferences() {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, ROWS);
+            rows.set(1, "k1,second");
+            long second = send(scene, false, rows).version();
+            rows.set(1, "k1,third");
+            scene.undo(send(scene, false, rows));
+            assertThat(scene.rows()).contains("k1,second");
+
+            scene.restore(second - 1);
+            assertThat(scene.rows()).contains("k1," + VALUE);
+            scene.settle();
+        });
+    }
+
+    /** The builder and the copies still have the rows, so only a look at the store shows the loss. */
+    @ParameterizedTest
+    @ValueSource(ints = {KEYED_ROWS, ROWS})
+    void fileThatTheStoreHasLostIsNotBuiltOn(int count) {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, count);
+            send(scene, false, rows);
+            scene.auditor.stop();
+            List<FileRef> lost = layer(scene).files();
+            lost.forEach(scene.cluster.objects::lose);
+
+            assertThat(send(scene, false, rows).changes()).isNull();
+            assertThat(layer(scene).files()).doesNotContainAnyElementsOf(lost);
+        });
+    }
+
+    private static List<String> first(Scene scene, int rows) {
+        scene.replace("", file(rows, VALUE));
+        scene.outside.sleep(200);
+        return new ArrayList<>(List.of(file(rows, VALUE)).subList(1, rows + 1));
+    }
+
+    private static UploadResult send(Scene scene, boolean inParts, List<String> rows) {
+        String[] lines = Stream.concat(Stream.of("id,a"), rows.stream()).toArray(String[]::new);
+        if (inParts) {
+            return scene.replace("", lines);
+        }
+        Ask ask = scene.upload(TABLE, "", lines);
+        Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        return scene.call(engine -> Scene.replace(engine, ask, body));
+    }
+
+    private static FileLayer layer(Scene scene) {
+        scene.outside.sleep(50);
+        return scene.call(engine -> engine.node().table(TABLE).base().file());
+    }
+}
