@@ -5,6 +5,10 @@ import almanac.format.Schema;
 
 /** The reply to a lookup: rows that are exactly the table at {@code version}, from the node {@code copy}. */
 public record Answer(long version, boolean stale, String copy, Schema schema, Rows rows) {
+    Answer withRowBytes(byte[] bytes) {
+        return new Answer(version, stale, copy, schema, new Rows(bytes, rows.spans()));
+    }
+
     /** About the memory that it holds. */
     public long bytes() {
         return rows.bytes().length + (long) Long.BYTES * rows.spans().length;

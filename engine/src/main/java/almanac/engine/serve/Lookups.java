@@ -46,7 +46,7 @@ public final class Lookups {
 
     public void start() {
         if (own != null) {
-            node.calls().answer(Relayed.class, own::answer);
+            own.start();
         }
     }
 

@@ -158,10 +158,16 @@ final class OtherCopies {
     }
 
     private Relayed.@Nullable Reply heavy(String holder, int room) {
-        long bytes = (long) Relayed.COPIES * room;
+        long bytes = (long) room + Parcels.TRANSIT_BYTES;
         charge.awaitInTurn(bytes);
         try {
-            return HeavyCalls.callOrPassOn(node.members(), holder, relayed(0, room), HEAVY_CALL_MILLIS);
+            Relayed.Reply reply = HeavyCalls.callOrPassOn(node.members(), holder, relayed(0, room), HEAVY_CALL_MILLIS);
+            if (reply == null || reply.parcel() == null) {
+                return reply;
+            }
+            byte[] rows =
+                    Parcels.fetch(node.scheduler(), node.members(), holder, reply.parcel(), (int) reply.neededBytes());
+            return new Relayed.Reply(requireNonNull(reply.answer()).withRowBytes(rows), rows.length, null, null);
         } finally {
             charge.giveBack(bytes);
         }

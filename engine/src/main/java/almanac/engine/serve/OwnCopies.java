@@ -21,11 +21,18 @@ final class OwnCopies {
     private final Node node;
     private final Copies copies;
     private final Budget budget;
+    private final Parcels parcels;
 
     OwnCopies(Node node, Copies copies, Budget budget) {
         this.node = node;
         this.copies = copies;
         this.budget = budget;
+        this.parcels = new Parcels(node.scheduler());
+    }
+
+    void start() {
+        node.calls().answer(Relayed.class, this::answer);
+        node.calls().answer(Parcels.Fetch.class, parcels::answer);
     }
 
     /** Null if the lookup isn't light, has more than {@code mostBytes} of rows, or met a file that can't be read. */
@@ -59,24 +66,31 @@ final class OwnCopies {
                 })));
     }
 
-    Relayed.Reply answer(Relayed lookup) {
+    private Relayed.Reply answer(Relayed lookup) {
         Charge charge = budget.open(lookup.table().tenant());
         try {
             Lookups.chargeTask(charge, lookup.keys());
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
                 Answer light = awaitLight(
                         lookup.table(), lookup.keys(), lookup.minVersion(), lookup.waitMillis(), lookup.mostBytes());
-                return new Relayed.Reply(light, 0, charge);
+                return new Relayed.Reply(light, 0, null, charge);
             }
             long[] needed = {0};
             Answer heavy = heavy(lookup.table(), lookup.keys(), lookup.minVersion(), charge, bytes -> {
                 needed[0] = bytes;
                 if (bytes <= lookup.mostBytes()) {
-                    charge.await(Relayed.COPIES * bytes);
+                    charge.await(bytes + Parcels.TRANSIT_BYTES);
                 }
                 return bytes <= lookup.mostBytes();
             });
-            return new Relayed.Reply(heavy, needed[0], charge);
+            if (heavy == null || needed[0] <= Parcels.PIECE_BYTES) {
+                return new Relayed.Reply(heavy, needed[0], null, charge);
+            }
+            return new Relayed.Reply(
+                    heavy.withRowBytes(new byte[0]),
+                    needed[0],
+                    parcels.keep(heavy.rows().bytes(), charge),
+                    null);
         } catch (RuntimeException | Error e) {
             charge.close();
             throw e;

@@ -13,17 +13,16 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeName("lookup")
 public record Relayed(TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes)
         implements Call<Relayed.Reply>, Weighed {
-    /** An answer that goes from one node to another is in each one's memory about this many times. */
-    static final int COPIES = 3;
-
     /**
      * @param answer null if the rows are more than the asking node has room for
      * @param neededBytes their size then, if the lookup was asked as a heavy one
+     * @param parcel unless null, the answer lacks its rows' bytes, which are to be fetched from {@link Parcels}
      * @param charge holds the answer on the copy's node
      */
     public record Reply(
             @Nullable Answer answer,
             long neededBytes,
+            @Nullable Long parcel,
             @JsonIgnore @Nullable Charge charge) implements Weighed {
         @Override
         public long bytes() {

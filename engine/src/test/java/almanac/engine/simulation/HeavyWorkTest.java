@@ -218,6 +218,21 @@ class HeavyWorkTest {
     }
 
     @Test
+    void forwardedRowsComeInPiecesAndAreLetGoIfNobodyFetchesThem() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            long version = scene.put("wide", "a=" + MEGABYTE);
+            scene.network.holdRequests(starting("Fetch-answer"));
+            CompletableFuture<Answer> answer = lookUp(scene, TABLE, version, Collections.nCopies(10, "wide"));
+            scene.outside.sleep(1000);
+            assertThat(answer).isNotDone();
+            scene.outside.sleep(15_000);
+            assertRefused(ErrorCode.UNAVAILABLE, () -> scene.outside.await(answer));
+            awaitIdle(scene);
+        });
+    }
+
+    @Test
     void heavyWriteIsNotPassedOnByACommitterThatDiedWithIt() {
         Scene.small(scene -> {
             makeTables(scene);

@@ -40,6 +40,9 @@ public final class HttpApi {
     /** The share of requests that aren't tenants' own, such as for the status. */
     private static final String OPERATOR = "(operator)";
 
+    /** About what is read of a body while its token is checked. */
+    private static final int PAUSED_BYTES = 256 << 10;
+
     private static final int MAX_LINE_BYTES = 16 << 10;
     private static final int MAX_HEADER_BYTES = 32 << 10;
 
@@ -170,7 +173,8 @@ public final class HttpApi {
         if (known != null) {
             return admit(exchange, entry, known);
         }
-        Charge checking = engine.budget().charge(Budget.STRANGERS, Exchange.REQUEST_BYTES);
+        Charge checking = engine.budget()
+                .charge(Budget.STRANGERS, Drain.hasBody(exchange.request) ? PAUSED_BYTES : Exchange.REQUEST_BYTES);
         exchange.request.pause();
         return capacity.run(() -> engine.tokens().authenticate(token))
                 .whenComplete((_, _) -> checking.close())

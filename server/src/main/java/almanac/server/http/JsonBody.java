@@ -17,6 +17,8 @@ final class JsonBody {
     /** Until its values are counted, a body is taken to need this many times its size. */
     private static final int USUAL_GROWTH = 12;
 
+    private static final int PAUSED_BYTES = 4 << 20;
+
     private final Exchange exchange;
     private final CompletableFuture<JsonBody> whole = new CompletableFuture<>();
     private final List<Buffer> chunks = new ArrayList<>(1);
@@ -41,8 +43,11 @@ final class JsonBody {
         if (body.chargedBytes == 0 || exchange.charge().tryAdd(body.chargedBytes)) {
             return body.start();
         }
+        // A paused request still reads on for a while, so it may wait only if that much fits now.
+        long early = Math.min(exchange.contentLength(), Math.min(body.chargedBytes, PAUSED_BYTES));
+        exchange.charge().add(early);
         exchange.request.pause();
-        return exchange.hold(body.chargedBytes).thenCompose(_ -> body.start());
+        return exchange.hold(body.chargedBytes - early).thenCompose(_ -> body.start());
     }
 
     int length() {
