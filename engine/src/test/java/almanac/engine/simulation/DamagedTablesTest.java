@@ -67,6 +67,29 @@ class DamagedTablesTest {
     }
 
     @Test
+    void sameFileAgainMendsLostDataFiles() {
+        afterLosing(Lost.DATA_FILES, scene -> {
+            scene.replace("overwrite_edits=true", file(20, "1"));
+            assertNothingLost(scene);
+        });
+    }
+
+    @Test
+    void sameFileAgainMendsDataFilesThatOnlyCopiesStillHold() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.put("k0", "a=2");
+            scene.replace("", file(20, "1"));
+            scene.auditor.stop();
+            scene.call(engine -> engine.node().table(TABLE).base().file().files())
+                    .forEach(scene.cluster.objects::lose);
+
+            scene.replace("overwrite_edits=true", file(20, "1"));
+            assertNothingLost(scene);
+        });
+    }
+
+    @Test
     void dryRunAndRestoreDoNotDropATableWhoseSnapshotIsLost() {
         afterLosing(Lost.SNAPSHOT, scene -> {
             assertRefused(
@@ -170,6 +193,10 @@ class DamagedTablesTest {
                 () -> scene.cluster.with(Role.SERVE).stream()
                         .map(server -> Scene.copy(server, "new"))
                         .allMatch(answer -> answer != null && answer.version() == version));
+        assertNothingLost(scene);
+    }
+
+    private static void assertNothingLost(Scene scene) {
         assertThat(scene.<Object>call(engine -> engine.node().damage().survey(TABLE) == null))
                 .isEqualTo(true);
     }
