@@ -97,7 +97,7 @@ class FrozenFormatsTest {
                     .as("%s is used as it is", file)
                     .isEqualTo(LONG_AGO);
         }
-        replay(transcript.onward(), config, VARYING);
+        replay(underTodaysRule(transcript.onward()), config, VARYING);
     }
 
     @ParameterizedTest
@@ -147,6 +147,14 @@ class FrozenFormatsTest {
                 }
             }
         }
+    }
+
+    /** The upload that was left open gives the same rows as it did in 0.1.0, but no longer ends any of their edits. */
+    private static List<Exchange> underTodaysRule(List<Exchange> exchanges) {
+        String json = JsonMapper.shared()
+                .writeValueAsString(exchanges)
+                .replace("\"kept_edits\":3,\"overwritten_edits\":1", "\"kept_edits\":4,\"overwritten_edits\":0");
+        return List.of(JsonMapper.shared().readValue(json, Exchange[].class));
     }
 
     private static void replay(List<Exchange> exchanges, ClusterConfig config, Set<String> varying) throws Exception {

@@ -73,7 +73,8 @@ class QuotasTest extends ApiContract {
         http.post(table + "2/uploads", "").fails(507, "storage_full");
         String upload = table + "/uploads/"
                 + http.post(table + "/uploads", "").ok().required("upload").asString();
-        http.put(upload + "/parts/1", manyRows(2000)).ok();
+        http.put(upload + "/parts/1", manyRows(2000)).fails(507, "storage_full");
+        http.put(upload + "/parts/1", manyRows(1001)).ok();
         http.post(upload + "/commit", "{'parts':1}").fails(507, "storage_full");
         assertThat(rows()).hasSize(1000);
 

@@ -99,7 +99,8 @@ class UploadsTest extends ApiContract {
         replace("", PRICES).ok();
         http.patch(table + "/rows/a", "{'price':11}").ok();
         http.patch(table + "/rows/b", "{'price':12}").ok();
-        String upload = open("");
+        assertHas(replace("dry_run=true", DEARER).ok(), "{'kept_edits':2,'overwritten_edits':0,'clashes':1}");
+        String upload = open("on_clash=file");
         http.patch(table + "/rows/c", "{'name':'Maize'}").ok();
         assertHas(
                 finish(upload, DEARER).ok(),
@@ -111,7 +112,7 @@ class UploadsTest extends ApiContract {
                         edit.at("/kind").asString(),
                         edit.at("/key").asString(),
                         edit.at("/after/price").asString()))
-                .containsExactlyInAnyOrder("kept a 11", "overwritten b 20", "rebased c 30");
+                .containsExactlyInAnyOrder("kept a 11", "clash b 20", "overwritten b 20", "rebased c 30");
         http.put(table + "/rows/d", "{}").ok();
         http.post(upload + "/undo", "").ok();
         assertThat(rows()).containsExactly("a,Apple,11", "b,Bean,12", "c,Maize,3", "d,,");
