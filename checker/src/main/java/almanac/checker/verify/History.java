@@ -36,7 +36,7 @@ final class History {
     private final Report report;
     private final Map<Long, List<Write>> commits;
     private final Map<Long, List<JsonNode>> changes = new HashMap<>();
-    private final Map<Long, Set<String>> keptByUpload = new HashMap<>();
+    private final Map<Long, Set<String>> listedByUpload = new HashMap<>();
     private final long historyMicros;
     private long lastVersion;
     private long lastSentMicros = Long.MIN_VALUE + 1;
@@ -59,7 +59,7 @@ final class History {
             if (read.request() instanceof Request.Changes page && read.status() == 200) {
                 addChanges(page.after(), read);
             } else if (read.request() instanceof Request.UploadEdits edits && read.status() == 200) {
-                keptByUpload.put(edits.version(), UploadReport.keptKeys(read));
+                listedByUpload.put(edits.version(), UploadReport.listedKeys(read));
             } else if (read.request() instanceof Request.Settle(int hours) && read.status() == 200) {
                 model.setSettleHours(hours);
             }
@@ -100,7 +100,7 @@ final class History {
                 model,
                 write,
                 version -> commitExpired(version, write.endMicros()),
-                write.dryRun() ? null : keptByUpload.get(write.version()));
+                write.dryRun() ? null : listedByUpload.get(write.version()));
     }
 
     /** What the history calls a version's commit. */

@@ -27,7 +27,7 @@ final class Replacement {
 
     /**
      * @param expired whether a version was older than the history by the time of the reply
-     * @param listed the keys that the upload lists as kept, if anyone read that
+     * @param listed the keys that the upload lists, if anyone read that
      */
     Replacement(Model model, Write write, LongPredicate expired, @Nullable Set<String> listed) {
         this.model = model;

@@ -20,11 +20,8 @@ record UploadReport(Merge merge, Meeting meeting) {
 
     private record Line(String kind, String key, long beforeHash, long afterHash) {}
 
-    static Set<String> keptKeys(Call read) {
-        return lines(read).stream()
-                .filter(line -> line.kind().equals(KINDS.get(Count.KEPT)))
-                .map(Line::key)
-                .collect(Collectors.toSet());
+    static Set<String> listedKeys(Call read) {
+        return lines(read).stream().map(Line::key).collect(Collectors.toSet());
     }
 
     void checkList(Call read, Write write, Report report) {
