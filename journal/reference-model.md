@@ -46,6 +46,16 @@ The first 80 seeds agreed on every row and count. Then, in 1,000 seeds and one r
 One reading was adopted from the product. After a delete and then a put, an undo brings back edited cells of columns that the table
 lacked at that put. Read strictly, the delete ends them, but an entry can't tell the pair from a put, and keeping an edit is the safe side.
 
+Later runs, all on a loaded machine:
+
+| Run | Commit | Result |
+|---|---|---|
+| Seeds 2000 to 2999 | before 421b96b | 11 failed, all by the model: the version of an empty patch across a restore, and an upload given up after four lost builders |
+| Seeds 4000 to 4999, with row files | 026831e | None failed |
+| Seeds 5000 to 5999 | 3de4c64 | 5290 and 5661: a copy whose row file fails its check of hashes never loads again |
+| 400 random histories with an odd file | 3de4c64 | None failed |
+| The checker: 8 faults with a recovery, and 7 with files over 32 MiB | 421b96b, 5cd0b2b | No promise broken |
+
 ## Guards
 
 Ten guards could be deleted with every test passing, because random faults seldom hold one message while the cleaner runs for minutes.
