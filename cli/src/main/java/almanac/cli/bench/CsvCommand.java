@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Gives other stores the same data. */
 @Command(
@@ -24,13 +27,31 @@ final class CsvCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", required = true, description = "Decides the keys and values.")
     long seed;
 
+    @Mixin
+    NightOptions changes = new NightOptions();
+
+    @Option(
+            names = "--night",
+            paramLabel = "N",
+            converter = Count.class,
+            description = "With --changed, the night whose file to write. Default: 1, since 0 is the first file.")
+    int night = 1;
+
+    @Spec
+    @SuppressWarnings("NullAway.Init")
+    CommandSpec spec;
+
     @Parameters(paramLabel = "FILE", description = "The file to write.")
     @SuppressWarnings("NullAway.Init")
     Path file;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        new CsvFile(new Dataset(seed, "bench", Dataset.Shape.oneTable(rows, 0)), Dataset.HOT, 0).write(file);
+        Nights nights = changes.nights(night, rows, spec.commandLine());
+        Dataset dataset =
+                new Dataset(seed, "bench", Dataset.Shape.oneTable(rows, 0).with(nights));
+        new CsvFile(dataset, Dataset.HOT, nights == null ? 0 : night)
+                .write(file, Runtime.getRuntime().availableProcessors());
         return 0;
     }
 }

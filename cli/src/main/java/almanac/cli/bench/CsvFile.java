@@ -13,9 +13,12 @@ import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** One of a table's two files as CSV. All its lines have one length, so any range of rows can be made or sent alone. */
+/** One of a table's files as CSV. All its lines have one length, so any range of rows can be made or sent alone. */
 record CsvFile(Dataset dataset, int table, int file) {
     private static final int CHUNK_BYTES = 4 << 20;
+
+    /** Rows that a night adds come at the end of their block of so many lines, and not just where another row went. */
+    private static final int BLOCK_ROWS = 256;
 
     byte[] header() {
         return IntStream.range(0, dataset.columns(table))
@@ -40,18 +43,17 @@ record CsvFile(Dataset dataset, int table, int file) {
         return bytes;
     }
 
-    void write(Path path) throws IOException, InterruptedException {
-        int chunkRows = CHUNK_BYTES / lineBytes();
+    void write(Path path, int threads) throws IOException, InterruptedException {
+        int chunkRows = Math.ceilDiv(CHUNK_BYTES / lineBytes(), BLOCK_ROWS) * BLOCK_ROWS;
         try (FileChannel channel = FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE)) {
             writeFully(channel, header(), 0);
-            Parallel.forEach(
-                    Math.ceilDiv(rows(), chunkRows), Runtime.getRuntime().availableProcessors(), chunk -> {
-                        int from = chunk * chunkRows;
-                        int count = Math.min(chunkRows, rows() - from);
-                        byte[] lines = new byte[count * lineBytes()];
-                        fill(from, count, lines, 0);
-                        writeFully(channel, lines, offset(from));
-                    });
+            Parallel.forEach(Math.ceilDiv(rows(), chunkRows), threads, chunk -> {
+                int from = chunk * chunkRows;
+                int count = Math.min(chunkRows, rows() - from);
+                byte[] lines = new byte[count * lineBytes()];
+                fill(from, count, lines, 0);
+                writeFully(channel, lines, offset(from));
+            });
         }
     }
 
@@ -60,12 +62,27 @@ record CsvFile(Dataset dataset, int table, int file) {
     }
 
     private void fill(int fromRow, int count, byte[] to, int at) {
-        int first = dataset.firstKey(table, file) + fromRow;
         int columns = dataset.columns(table);
         int end = at;
-        for (int key = first; key < first + count; key++) {
-            end = Row.writeLine(dataset.sku(key), dataset.fileRow(table, key, file), columns, to, end);
+        int[] added = new int[BLOCK_ROWS];
+        for (int block = fromRow; block < fromRow + count; block += BLOCK_ROWS) {
+            int addedCount = 0;
+            for (int line = block; line < Math.min(block + BLOCK_ROWS, fromRow + count); line++) {
+                int key = dataset.keyAt(table, file, line);
+                if (key < rows()) {
+                    end = writeLine(key, columns, to, end);
+                } else {
+                    added[addedCount++] = key;
+                }
+            }
+            for (int index = 0; index < addedCount; index++) {
+                end = writeLine(added[index], columns, to, end);
+            }
         }
+    }
+
+    private int writeLine(int key, int columns, byte[] to, int at) {
+        return Row.writeLine(dataset.sku(key), dataset.fileRow(table, key, file), columns, to, at);
     }
 
     private static void writeFully(FileChannel channel, byte[] bytes, long offset) throws IOException {

@@ -1,11 +1,12 @@
 package almanac.cli.bench;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tenants, tables and files of a run, as pure functions of its seed. Tables and keys are numbers here. The first
  * {@code replacedTables} tables are the ones that get replaced, and table 0 is the hot one. Each has two files, 0 and 1,
- * which are uploaded in turn.
+ * which are uploaded in turn, unless the hot one has {@link Nights}.
  */
 final class Dataset {
     static final int HOT = 0;
@@ -21,7 +22,22 @@ final class Dataset {
     /** The most keys of an ordinary table that edits fall on, which bounds the model. */
     private static final int EDITED_KEYS = 1000;
 
-    record Shape(int tenants, int tables, int replacedTables, int replacedRows, int wideColumns, long otherRows) {
+    record Shape(
+            int tenants,
+            int tables,
+            int replacedTables,
+            int replacedRows,
+            int wideColumns,
+            long otherRows,
+            @Nullable Nights nights) {
+        Shape(int tenants, int tables, int replacedTables, int replacedRows, int wideColumns, long otherRows) {
+            this(tenants, tables, replacedTables, replacedRows, wideColumns, otherRows, null);
+        }
+
+        Shape with(@Nullable Nights hotFiles) {
+            return new Shape(tenants, tables, replacedTables, replacedRows, wideColumns, otherRows, hotFiles);
+        }
+
         static Shape oneTable(int rows, int wideColumns) {
             return new Shape(1, 1, 1, rows, wideColumns, 0);
         }
@@ -98,14 +114,84 @@ final class Dataset {
         return Row.NARROW_COLUMNS + (isReplaced(table) ? shape.wideColumns() : 0);
     }
 
-    /** A file holds consecutive keys from this one. From file to file, 1% of the rows go and as many come. */
-    int firstKey(int table, int file) {
+    /** The file that a table's upload of that number sends, counted from 0. */
+    int fileOf(int table, int upload) {
+        return nightsOf(table) == null ? upload % 2 : upload;
+    }
+
+    /** The key on a line of a file. */
+    int keyAt(int table, int file, int line) {
+        Nights nights = nightsOf(table);
+        if (nights == null) {
+            return firstKey(table, file) + line;
+        }
+        int slot = nights.slotAt(seed, line, rows[table], file);
+        return Nights.key(slot, nights.changes(seed, slot, file), rows[table]);
+    }
+
+    /** Keys from this one on are in no file. */
+    int keyLimit(int table) {
+        Nights nights = nightsOf(table);
+        return nights == null ? firstKey(table, 1) + rows[table] : (int) nights.keyLimit(rows[table]);
+    }
+
+    /** Whether some of the table's files may have the key and others not. */
+    boolean comesOrGoes(int table, int key) {
+        return nightsOf(table) == null
+                ? (fileRow(table, key, 0) == Row.ABSENT) != (fileRow(table, key, 1) == Row.ABSENT)
+                : Nights.churns(Nights.slotOf(key, rows[table]));
+    }
+
+    /**
+     * A row for an edit to write. An edit that agreed with a night's file would end once a later one moved on, so there no
+     * cell is one that any file has for the key.
+     */
+    long editedRow(int table, int key, long randomBits) {
+        Nights nights = nightsOf(table);
+        for (long bits = randomBits; ; bits = mix(bits)) {
+            long row = Row.of(bits, isWide(table));
+            if (nights == null || !agrees(row, firstRow(table, key), nights.mostChanges())) {
+                return row;
+            }
+        }
+    }
+
+    private static boolean agrees(long row, long first, int mostChanges) {
+        for (int changes = 0; changes <= mostChanges; changes++) {
+            if (Row.shareACell(row, Row.changed(first, changes))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Nights nightsOf(int table) {
+        return table == HOT ? shape.nights() : null;
+    }
+
+    private boolean isWide(int table) {
+        return columns(table) > Row.NARROW_COLUMNS;
+    }
+
+    /** Each of the two files holds consecutive keys from this one. From file to file, 1% of the rows go and as many come. */
+    private int firstKey(int table, int file) {
         return isReplaced(table) ? file * (rows[table] / 100) : 0;
     }
 
-    /** Keys from this one on are in neither file. */
-    int keyLimit(int table) {
-        return firstKey(table, 1) + rows[table];
+    private long bitsOf(int table, int key) {
+        return mix(seed ^ ((long) table << 32 | key));
+    }
+
+    private long firstRow(int table, int key) {
+        return Row.of(bitsOf(table, key), isWide(table));
+    }
+
+    private long nightRow(Nights nights, int key, int night) {
+        int slot = Nights.slotOf(key, rows[HOT]);
+        int changes = nights.changes(seed, slot, night);
+        return Nights.key(slot, changes, rows[HOT]) != key
+                ? Row.ABSENT
+                : Row.changed(firstRow(HOT, key), Nights.churns(slot) ? 0 : changes);
     }
 
     /** The key's text, as a number of 12 digits. They are sparse, and differ for all keys. */
@@ -115,12 +201,16 @@ final class Dataset {
 
     /** Between the two files, one row in 16 stays as it is. The others change their price, and half of them their team. */
     long fileRow(int table, int key, int file) {
+        Nights nights = nightsOf(table);
+        if (nights != null) {
+            return nightRow(nights, key, file);
+        }
         int position = key - firstKey(table, file);
         if (position < 0 || position >= rows[table]) {
             return Row.ABSENT;
         }
-        boolean wide = columns(table) > Row.NARROW_COLUMNS;
-        long bits = mix(seed ^ ((long) table << 32 | key));
+        boolean wide = isWide(table);
+        long bits = bitsOf(table, key);
         long first = Row.of(bits, wide);
         if (file == 0) {
             return first;

@@ -82,7 +82,7 @@ final class EditTraffic {
         int kind = random.nextInt(10);
         long row = kind == 0 && deletionLasts(table, key)
                 ? Row.ABSENT
-                : Row.of(random.nextLong(), run.dataset.columns(table) > Row.NARROW_COLUMNS);
+                : run.dataset.editedRow(table, key, random.nextLong());
         boolean patch = kind == 1 && run.model.table(table).seemsPresent(key);
         long column = random.nextBoolean() ? Row.PRICE : Row.TEAM;
         return new Edit(table, key, row, patch ? column : KeyHistory.WHOLE_ROW, dueNanos);
@@ -90,9 +90,7 @@ final class EditTraffic {
 
     /** With a short history, a deletion that one file makes needless may be forgotten before the other file comes. */
     private boolean deletionLasts(int table, int key) {
-        return !run.cluster.settings().containsKey("history_seconds")
-                || (run.dataset.fileRow(table, key, 0) == Row.ABSENT)
-                        == (run.dataset.fileRow(table, key, 1) == Row.ABSENT);
+        return !run.cluster.settings().containsKey("history_seconds") || !run.dataset.comesOrGoes(table, key);
     }
 
     private void send(Edit edit, Runnable then) {
@@ -121,18 +119,11 @@ final class EditTraffic {
             return Request.json(HttpMethod.DELETE, path, idempotencyKey, "");
         }
         boolean whole = edit.mask() == KeyHistory.WHOLE_ROW;
-        int first = whole || edit.mask() == Row.PRICE ? Row.PRICE_COLUMN : Row.TEAM_COLUMN;
-        int end = whole ? run.dataset.columns(edit.table()) : first + 1;
-        StringBuilder body = new StringBuilder(48);
-        for (int column = first; column < end; column++) {
-            body.append(column == first ? "{\"" : ",\"").append(Row.columnName(column));
-            body.append("\":\"").append(Row.cell(edit.row(), column)).append('"');
-        }
         return Request.json(
                 whole ? HttpMethod.PUT : HttpMethod.PATCH,
                 path,
                 idempotencyKey,
-                body.append('}').toString());
+                Row.json(edit.row(), edit.mask(), run.dataset.columns(edit.table())));
     }
 
     private void committed(Edit edit, Request request, long version) {

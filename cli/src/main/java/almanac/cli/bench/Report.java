@@ -31,9 +31,11 @@ final class Report {
         out.flush();
     }
 
-    /** The one added last is the headline. */
+    /** The one added last is the headline. One that is not known is left out. */
     void figure(String name, double value) {
-        figures.add(format(value >= 10_000 ? "%s=%.0f" : "%s=%.2f", name, value));
+        if (Double.isFinite(value)) {
+            figures.add(format(value >= 10_000 ? "%s=%.0f" : "%s=%.2f", name, value));
+        }
     }
 
     void count(String name, long value) {
@@ -57,6 +59,20 @@ final class Report {
                 replace.reply().path("kept_edits"),
                 replace.reply().path("clashes"),
                 replace.reply().path("overwritten_edits"));
+        String written = Double.isNaN(replace.written())
+                ? ""
+                : format(
+                        "; by then a store had written %,.1f MB to its disk, %.2f%% of the file's size",
+                        replace.written() / 1e6, 100 * replace.written() / replace.bytes());
+        line("", "%.2f s from the last byte to live%s", replace.lastByteToLive(), written);
+        if (replace.reply().has("changed")) {
+            line(
+                    "",
+                    "stored as a difference: rows added %s, changed %s, removed %s",
+                    replace.reply().path("added"),
+                    replace.reply().path("changed"),
+                    replace.reply().path("removed"));
+        }
         line("", "CPU seconds meanwhile: %s", replace.cpu());
     }
 

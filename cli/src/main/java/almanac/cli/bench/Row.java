@@ -25,6 +25,7 @@ final class Row {
     static final int NARROW_COLUMNS = 3;
 
     private static final int PRICES = 90_000;
+    private static final long PRICE_STEP = 7919;
     private static final int TEAMS = 90;
     private static final byte[] TEAM_PREFIX = "team".getBytes(US_ASCII);
     private static final byte[] HEX = "0123456789abcdef".getBytes(US_ASCII);
@@ -40,6 +41,30 @@ final class Row {
     /** {@code row} with the columns in {@code mask} taken from {@code other}. */
     static long with(long row, long mask, long other) {
         return row & ~mask | other & mask;
+    }
+
+    /** The row after so many changes, each of which gives it a price, and notes if it has any, that it has not had. */
+    static long changed(long row, int changes) {
+        long price = ((row & PRICE) + changes * PRICE_STEP) % PRICES;
+        long notes = (row & NOTES) == 0 ? 0 : row + ((long) changes << 24) & NOTES;
+        return price | row & TEAM | notes;
+    }
+
+    static boolean shareACell(long row, long other) {
+        long differing = row ^ other;
+        return (differing & PRICE) == 0 || (differing & TEAM) == 0 || ((differing & NOTES) == 0 && (row & NOTES) != 0);
+    }
+
+    /** The cells that an edit writes: {@code mask} is that of the price, the team or the whole row. */
+    static String json(long row, long mask, int columns) {
+        int first = mask == TEAM ? TEAM_COLUMN : PRICE_COLUMN;
+        int end = mask == KeyHistory.WHOLE_ROW ? columns : first + 1;
+        StringBuilder body = new StringBuilder(48);
+        for (int column = first; column < end; column++) {
+            body.append(column == first ? "{\"" : ",\"").append(columnName(column));
+            body.append("\":\"").append(cell(row, column)).append('"');
+        }
+        return body.append('}').toString();
     }
 
     static String columnName(int column) {

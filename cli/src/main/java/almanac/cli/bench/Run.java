@@ -21,13 +21,24 @@ import tools.jackson.databind.JsonNode;
 
 /** A cluster, its model, and the steps that benchmarks are made of: set up, upload, verify. The steps block. */
 final class Run {
+    static final String WRITTEN = "almanac_disk_written_bytes_total";
+
     private static final int CONCURRENCY = 256;
     private static final int VERIFIED_KEYS_PER_LOOKUP = 500;
     private static final int SAMPLE_OF_OTHER_TABLES = 5;
     private static final int SMALL_UPLOAD_TIMEOUT_SECONDS = 120;
 
-    /** One upload's timeline in seconds from its first byte, and its reply. */
-    record Replace(double sent, double acknowledged, double live, long bytes, JsonNode reply, Usage.Cpu cpu) {}
+    /**
+     * One upload's timeline in seconds from its first byte, and its reply.
+     *
+     * @param written the most bytes that a store node sent to its disk meanwhile, or NaN if that is not known
+     */
+    record Replace(
+            double sent, double acknowledged, double live, long bytes, double written, JsonNode reply, Usage.Cpu cpu) {
+        double lastByteToLive() {
+            return live - sent;
+        }
+    }
 
     final ClusterConfig cluster;
     final Dataset dataset;
@@ -35,6 +46,7 @@ final class Run {
     final Placement placement;
     final EventLoops loops;
     final Usage usage;
+    final Metrics metrics;
     final DataOptions data;
 
     final Credentials credentials;
@@ -57,6 +69,7 @@ final class Run {
         usage = new Usage(cluster);
         credentials = Credentials.of(cluster);
         EventLoop control = loops.create("control");
+        metrics = new Metrics(control, cluster, credentials);
         committers = nodes(control, Role.COMMIT, "control");
         builders = nodes(control, Role.BUILD, "upload");
         var builder = cluster.with(Role.BUILD).getFirst();
@@ -116,8 +129,18 @@ final class Run {
                 table -> awaitLive(table, model.table(table).latest()));
     }
 
+    /** Gives the hot table so many standing edits, and waits until they are live. Call it before any traffic. */
+    void age(int edits) throws InterruptedException {
+        new Aging(dataset, edits).carryOut(committers, model.table(Dataset.HOT));
+        awaitLive(Dataset.HOT, model.table(Dataset.HOT).latest());
+    }
+
     void writeHotFile(int file) throws IOException, InterruptedException {
-        new CsvFile(dataset, Dataset.HOT, file).write(hotFile(file));
+        writeHotFile(file, Runtime.getRuntime().availableProcessors());
+    }
+
+    void writeHotFile(int file, int threads) throws IOException, InterruptedException {
+        new CsvFile(dataset, Dataset.HOT, file).write(hotFile(file), threads);
     }
 
     void deleteHotFile(int file) throws IOException {
@@ -127,6 +150,7 @@ final class Run {
     /** Uploads the hot table's next file, which must have been written, and waits until every copy answers from it. */
     Replace replaceHotTable() throws IOException, InterruptedException {
         boolean isNew = model.table(Dataset.HOT).latest() == 0;
+        Metrics.Sample stores = metrics.of(Role.STORE);
         Usage.Cpu before = usage.cpu();
         Uploaded uploaded = uploadHotTable(data.paceSeconds);
         long acknowledgedNanos = System.nanoTime();
@@ -135,6 +159,7 @@ final class Run {
         }
         awaitLive(Dataset.HOT, uploaded.reply().path("version").asLong());
         long liveNanos = System.nanoTime();
+        Usage.Cpu cpu = usage.cpu().since(before);
         long startNanos = uploaded.upload().startNanos();
         CsvFile csv = new CsvFile(dataset, Dataset.HOT, 0);
         return new Replace(
@@ -142,8 +167,9 @@ final class Run {
                 (acknowledgedNanos - startNanos) / 1e9,
                 (liveNanos - startNanos) / 1e9,
                 csv.offset(csv.rows()),
+                metrics.of(Role.STORE).mostSince(stores, WRITTEN),
                 uploaded.reply(),
-                usage.cpu().since(before));
+                cpu);
     }
 
     private record Uploaded(BulkUpload upload, JsonNode reply) {}
@@ -231,7 +257,8 @@ final class Run {
                 HttpMethod.DELETE, dataset.path(Dataset.HOT), UUID.randomUUID().toString(), ""));
     }
 
-    private void check(int table, int[] keys, long version) {
+    /** Checks those keys on every copy, at that version or a later one. */
+    void check(int table, int[] keys, long version) {
         CompletableFuture<Optional<String>> failure = new CompletableFuture<>();
         verifier.loop.execute(() -> verifier.sendToAll(
                 table,

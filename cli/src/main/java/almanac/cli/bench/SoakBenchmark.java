@@ -51,7 +51,7 @@ final class SoakBenchmark extends UnderLoad {
     }
 
     @Override
-    void prepare(Run run) throws IOException, InterruptedException {
+    void prepare(Run run, Report report) throws IOException, InterruptedException {
         run.writeHotFile(1);
         log = new SoakLog(run, Files.createDirectories(out).resolve("soak.csv"));
     }

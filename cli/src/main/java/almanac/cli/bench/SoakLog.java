@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 
 import almanac.cli.bench.Curve.Kind;
 import almanac.server.config.NodeConfig;
-import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,26 +11,22 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** A soak's samples: the latencies, and each role's memory and disk. Each goes to a CSV file as soon as it is taken. */
 final class SoakLog {
 
-    private static final int METRICS_TIMEOUT_SECONDS = 2;
-
     private record Quantity(Kind kind, String name) {}
 
     private final Path file;
-    private final Map<NodeConfig, HttpNode> nodes = new LinkedHashMap<>();
+    private final Metrics nodes;
     private final Map<Quantity, Curve> curves = new LinkedHashMap<>();
     private final List<Double> seconds = new ArrayList<>();
 
     SoakLog(Run run, Path file) {
 
         this.file = file;
-        EventLoop loop = run.loops.create("metrics");
-        run.cluster.nodes().forEach(node -> nodes.put(node, new HttpNode(loop, node.url(), run.credentials, 1)));
+        nodes = run.metrics;
     }
 
     List<Double> seconds() {
@@ -75,16 +70,20 @@ final class SoakLog {
                 Series.VISIBLE_OTHERS)) {
             sample.put(new Quantity(Kind.EDIT_LATENCY, series.key()), p99(window, series));
         }
-        for (Map.Entry<NodeConfig, HttpNode> entry : nodes.entrySet()) {
-            NodeConfig node = entry.getKey();
+        Metrics.Sample metrics = nodes.ofAll();
+        for (NodeConfig node : metrics.texts().keySet()) {
             String role = Usage.roleOf(node);
-            String metrics = metrics(entry.getValue());
             sample.merge(
-                    new Quantity(Kind.HEAP, role), gauge(metrics, "jvm_gc_live_data_size_bytes") / 1e6, Double::sum);
+                    new Quantity(Kind.HEAP, role),
+                    gauge(metrics, node, "jvm_gc_live_data_size_bytes") / 1e6,
+                    Double::sum);
             sample.merge(
-                    new Quantity(Kind.ANONYMOUS, role), gauge(metrics, "almanac_anonymous_bytes") / 1e6, Double::sum);
-            sample.merge(new Quantity(Kind.DISK, role), gauge(metrics, "almanac_folder_bytes") / 1e6, Double::sum);
-            sample.merge(new Quantity(Kind.FILES, role), gauge(metrics, "almanac_folder_files"), Double::sum);
+                    new Quantity(Kind.ANONYMOUS, role),
+                    gauge(metrics, node, "almanac_anonymous_bytes") / 1e6,
+                    Double::sum);
+            sample.merge(
+                    new Quantity(Kind.DISK, role), gauge(metrics, node, "almanac_folder_bytes") / 1e6, Double::sum);
+            sample.merge(new Quantity(Kind.FILES, role), gauge(metrics, node, "almanac_folder_files"), Double::sum);
         }
         return sample;
     }
@@ -94,17 +93,8 @@ final class SoakLog {
     }
 
     /** A size of 0 means that the node hasn't answered, or has not collected its heap yet. */
-    private static double gauge(String metrics, String name) {
-        double size = metrics.lines()
-                .filter(line -> line.startsWith(name))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-                .sum();
+    private static double gauge(Metrics.Sample metrics, NodeConfig node, String name) {
+        double size = metrics.of(node, name);
         return size == 0 ? Double.NaN : size;
-    }
-
-    private static String metrics(HttpNode node) {
-        CompletableFuture<Reply> reply = new CompletableFuture<>();
-        node.send(Request.get("/metrics").within(METRICS_TIMEOUT_SECONDS), reply::complete);
-        return reply.join().text();
     }
 }

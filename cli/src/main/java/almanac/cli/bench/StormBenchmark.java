@@ -47,7 +47,7 @@ final class StormBenchmark extends UnderLoad {
     }
 
     @Override
-    void prepare(Run run) {
+    void prepare(Run run, Report report) {
         files = IntStream.range(0, uploads)
                 .parallel()
                 .mapToObj(table -> new CsvFile(run.dataset, table, 1).bytes())

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * contract. Writers take the lock; {@link #expected} takes none.
  *
  * <p>No edit ever ends here. Two files take turns, so one that stops agreeing with an edit has the value from before the
- * agreement, which is a clash. So each place holds what was last written to it, and all others follow the file.
+ * agreement, which is a clash. Nightly files agree with no cell of an edit. So each place holds what was last written to it, and all others follow the file.
  */
 final class TableModel {
     /** The row depends on a write whose acknowledgement is still on its way. Ask again later. */
@@ -57,6 +57,11 @@ final class TableModel {
     private volatile long latest;
     private volatile long uploadOpenedAt = NO_UPLOAD;
 
+    /** It is set before the threads that read it start. */
+    private @Nullable Aging aging;
+
+    private long agedAt;
+
     TableModel(Dataset dataset, int table, Findings findings) {
         this.dataset = dataset;
         this.table = table;
@@ -69,7 +74,7 @@ final class TableModel {
     }
 
     int nextFile() {
-        return uploads.length % 2;
+        return dataset.fileOf(table, uploads.length);
     }
 
     int[] editedKeys() {
@@ -95,9 +100,23 @@ final class TableModel {
         acknowledge(version);
     }
 
+    synchronized void agingCommitted(long version) {
+        acknowledge(version);
+    }
+
+    /** All of these edits have been acknowledged, and no others made. Their keys are not known at earlier versions. */
+    synchronized void agedBy(Aging edits) {
+        aging = edits;
+        agedAt = latest;
+    }
+
     /** Call it before sending an edit. Returns false, and the edit must not be sent, if the key has one in flight. */
     synchronized boolean editSent(int key) {
-        KeyHistory history = edited.computeIfAbsent(key, _ -> new KeyHistory());
+        KeyHistory history = edited.computeIfAbsent(key, _ -> {
+            KeyHistory fresh = new KeyHistory();
+            fresh.newest = agedEdit(key);
+            return fresh;
+        });
         if (history.inFlightAfter != KeyHistory.NONE_IN_FLIGHT) {
             return false;
         }
@@ -148,10 +167,15 @@ final class TableModel {
         }
         KeyHistory history = edited.get(key);
         if (history == null) {
-            int upload = uploadAt(version);
-            return upload < 0 ? FORGOTTEN : dataset.fileRow(table, key, uploads[upload].file());
+            return rowAt(key, agedEdit(key), version);
         }
         return version > history.inFlightAfter ? UNDECIDED : rowAt(key, history.newest, version);
+    }
+
+    private @Nullable Edit agedEdit(int key) {
+        return aging != null && aging.covers(key)
+                ? new Edit(agedAt, aging.row(key), aging.mask(key), 0, true, null)
+                : null;
     }
 
     private long rowAt(int key, @Nullable Edit from, long version) {
@@ -166,15 +190,19 @@ final class TableModel {
         if (upload < 0) {
             return FORGOTTEN;
         }
+        long under = dataset.fileRow(table, key, uploads[upload].file());
+        if (edit == null) {
+            return under;
+        }
         Held held = Held.by(edit);
         if (held.mask() == KeyHistory.WHOLE_ROW) {
             return held.row();
         }
-        int file = uploads[upload].file();
-        long under = dataset.fileRow(table, key, file);
-        // A patched row that this file drops stays whole, as the other file left it.
-        boolean staysWhole = under == Row.ABSENT && edit != null;
-        return Row.with(staysWhole ? dataset.fileRow(table, key, 1 - file) : under, held.mask(), held.row());
+        // A patched row that this file drops stays whole, as the last file that had it left it.
+        while (under == Row.ABSENT && upload > 0) {
+            under = dataset.fileRow(table, key, uploads[--upload].file());
+        }
+        return Row.with(under, held.mask(), held.row());
     }
 
     private int uploadAt(long version) {

@@ -43,8 +43,11 @@ abstract class UnderLoad extends Benchmark {
         require(cluster.running == null, "this kills nodes, so it needs a cluster of its own; leave out --cluster");
     }
 
+    /** Comes between the tenants and the tables. */
+    void beforeTables(Run run, Report report) {}
+
     /** Makes whatever the work will send, before the traffic starts. */
-    void prepare(Run run) throws IOException, InterruptedException {}
+    void prepare(Run run, Report report) throws IOException, InterruptedException {}
 
     /** Runs on a thread of its own while the windows are measured. */
     void work(Run run, Timings timings, Report report) throws IOException, InterruptedException {}
@@ -100,6 +103,7 @@ abstract class UnderLoad extends Benchmark {
         long startNanos = System.nanoTime();
         run.createTenants();
         report.line("set-up", "%,d tenants in %.1f s", run.dataset.tenantCount(), secondsSince(startNanos));
+        beforeTables(run, report);
         startNanos = System.nanoTime();
         run.createTables(load.copies);
         report.line(
@@ -110,7 +114,7 @@ abstract class UnderLoad extends Benchmark {
                 data.rows,
                 Row.lineBytes(run.dataset.columns(Dataset.HOT)),
                 run.placement.copiesOf(Dataset.HOT).length);
-        prepare(run);
+        prepare(run, report);
         report.errors("in the set-up", run.model.findings);
     }
 

@@ -15,27 +15,33 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The model works backward from a version. This plays the same writes forward on the reference model, and keeps every version whole. */
 class TableModelTest {
     private static final int ROWS = 200;
-    private static final int KEYS = ROWS + 4;
+    private static final int KEYS = ROWS + 44;
 
     private static final Map<String, Long> COLUMNS = Map.of("price", Row.PRICE, "team", Row.TEAM, "notes", Row.NOTES);
     private static final long SETTLE_MILLIS = 12 * 3_600_000L;
 
-    private final Dataset dataset = new Dataset(7, "test", new Dataset.Shape(1, 1, 1, ROWS, 1, 0));
+    private static final Dataset.Shape SHAPE = new Dataset.Shape(1, 1, 1, ROWS, 1, 0);
+
+    private Dataset dataset = new Dataset(7, "test", SHAPE);
     private final Findings findings = new Findings();
-    private final TableModel model = new TableModel(dataset, HOT, findings);
+    private TableModel model = new TableModel(dataset, HOT, findings);
     private final List<long[]> versions = new ArrayList<>();
     private Map<String, Edited> edits = new HashMap<>();
     private int file;
     private int base = -1;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void knowsEveryRecentVersionAndIsNeverWrongAboutAnOlderOne(long seed) {
+    @CsvSource({"1,", "2,", "3,", "4,0.02", "5,0.3", "6,0"})
+    void knowsEveryRecentVersionAndIsNeverWrongAboutAnOlderOne(long seed, Double changed) {
+        if (changed != null) {
+            dataset = new Dataset(7, "test", SHAPE.with(new Nights(changed, false, 100)));
+            model = new TableModel(dataset, HOT, findings);
+        }
         int steps = 3000;
         int stepsPerSecond = 10;
         play(new SplittableRandom(seed), steps, stepsPerSecond);
@@ -78,15 +84,15 @@ class TableModelTest {
         }
     }
 
-    /** Half fall on the rows that come and go with the files, and half agree with one of the files. */
+    /** Half fall on the rows that come and go with the files, and half agree with one of the files, unless those are nightly. */
     private void edit(SplittableRandom random, int second) {
-        int key = random.nextBoolean() ? random.nextInt(KEYS) : (ROWS + random.nextInt(6)) % KEYS;
+        int key = random.nextBoolean() ? random.nextInt(KEYS) : (ROWS + random.nextInt(6)) % (ROWS + 4);
         long[] rows = versions.getLast().clone();
         int kind = random.nextInt(5);
-        long inAFile = dataset.fileRow(HOT, key, random.nextInt(2));
+        long inAFile = dataset.shape().nights() == null ? dataset.fileRow(HOT, key, random.nextInt(2)) : Row.ABSENT;
         long row = kind == 0
                 ? Row.ABSENT
-                : inAFile >= 0 && random.nextBoolean() ? inAFile : Row.of(random.nextLong(), true);
+                : inAFile >= 0 && random.nextBoolean() ? inAFile : dataset.editedRow(HOT, key, random.nextLong());
         long mask = kind < 2 || rows[key] == Row.ABSENT ? WHOLE_ROW : kind == 2 ? Row.PRICE : Row.TEAM;
         assertThat(model.editSent(key)).isTrue();
         assertThat(model.seemsPresent(key)).isEqualTo(rows[key] != Row.ABSENT);
@@ -106,7 +112,7 @@ class TableModelTest {
     }
 
     private void commitUpload() {
-        file = 1 - file;
+        file = model.nextFile();
         Incoming.Rows next = key -> cells(dataset.fileRow(HOT, Integer.parseInt(key), file), WHOLE_ROW);
         // A step is a minute, so that agreements last long enough to settle.
         Incoming.Way way = new Incoming.Upload(Incoming.Earlier.EDIT_WINS, 60_000L * versions.size(), SETTLE_MILLIS);

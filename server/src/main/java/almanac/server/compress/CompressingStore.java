@@ -12,6 +12,7 @@ import almanac.format.CorruptFileException;
 import almanac.format.RowFile;
 import almanac.server.config.ClusterConfig;
 import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.Fetched;
 import almanac.server.store.ObjectRules;
 import almanac.server.store.Threads;
 import almanac.server.store.UnpackingStore;
@@ -42,6 +43,7 @@ public final class CompressingStore implements ClosableObjectStore {
 
     private final ClosableObjectStore store;
     private final boolean compresses;
+    private final Fetched fetched = new Fetched();
     private final ExecutorService packers =
             Threads.pool("store-pack", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16));
     private final ExecutorService unpackers = Threads.pool("store-unpack", 2);
@@ -70,7 +72,11 @@ public final class CompressingStore implements ClosableObjectStore {
 
     /** Streams an object that is never compressed here. */
     public CompletableFuture<Void> streamPlain(String name, long length, Sink sink) {
-        return store.stream(name, length, sink);
+        return store.stream(name, length, fetched.counting(sink));
+    }
+
+    public Fetched fetched() {
+        return fetched;
     }
 
     public boolean compresses() {
@@ -93,12 +99,12 @@ public final class CompressingStore implements ClosableObjectStore {
     @Override
     public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
         if (!name.startsWith(DATA_FILES)) {
-            return store.get(name, offset, length, lane);
+            return fetched.counting(store.get(name, offset, length, lane));
         }
         ObjectRules.checkRange(name, offset, length);
         if (compresses && length <= FEW_BYTES && store instanceof UnpackingStore nodes) {
             // Reading the frames here tells a bad range from a damaged file, and works with an earlier release's node.
-            return nodes.getUnpacked(name, (int) offset, length, lane)
+            return fetched.counting(nodes.getUnpacked(name, (int) offset, length, lane))
                     .exceptionallyCompose(
                             failure -> AlmanacException.unwrap(failure) instanceof IllegalArgumentException
                                     ? unpackHere(name, offset, length, lane)
@@ -110,7 +116,7 @@ public final class CompressingStore implements ClosableObjectStore {
     private CompletableFuture<byte[]> unpackHere(String name, long offset, int length, Lane lane) {
         return withTable(name, lane, frames -> {
             if (frames.equals(Frames.NONE)) {
-                return store.get(name, offset, length, lane);
+                return fetched.counting(store.get(name, offset, length, lane));
             }
             if (offset + length > frames.plainBytes()) {
                 throw ObjectRules.outside(name, offset, length);
@@ -118,7 +124,7 @@ public final class CompressingStore implements ClosableObjectStore {
             int from = (int) offset;
             int start = frames.start(from);
             int end = frames.end(from + length);
-            return store.get(name, start, end - start, lane)
+            return fetched.counting(store.get(name, start, end - start, lane))
                     .thenCompose(bytes -> Threads.submit(
                             length <= LIGHT_BYTES ? Runnable::run : unpackers,
                             () -> frames.range(bytes, from, length)));
@@ -128,7 +134,7 @@ public final class CompressingStore implements ClosableObjectStore {
     @Override
     public CompletableFuture<Void> stream(String name, long length, Sink sink) {
         if (!name.startsWith(DATA_FILES)) {
-            return store.stream(name, length, sink);
+            return store.stream(name, length, fetched.counting(sink));
         }
         ObjectRules.checkRange(name, 0, length);
         return streamAsStored(name, length, new Unpacker((int) length, sink));
@@ -137,16 +143,16 @@ public final class CompressingStore implements ClosableObjectStore {
     /** Streams an object of that plain length without unpacking it. */
     public CompletableFuture<Void> streamAsStored(String name, long length, Sink sink) {
         if (!name.startsWith(DATA_FILES)) {
-            return store.stream(name, length, sink);
+            return store.stream(name, length, fetched.counting(sink));
         }
         return withTable(name, Lane.BULK, frames -> {
             if (frames.equals(Frames.NONE)) {
-                return store.stream(name, length, sink);
+                return store.stream(name, length, fetched.counting(sink));
             }
             if (length != frames.plainBytes()) {
                 throw ObjectRules.outside(name, 0, length);
             }
-            return store.stream(name, frames.offset(frames.blocks()), sink);
+            return store.stream(name, frames.offset(frames.blocks()), fetched.counting(sink));
         });
     }
 
@@ -205,11 +211,12 @@ public final class CompressingStore implements ClosableObjectStore {
     }
 
     private CompletableFuture<Frames> readTable(String name, Lane lane) {
-        return store.get(name, 0, Frames.HEADER_BYTES, lane)
+        return fetched.counting(store.get(name, 0, Frames.HEADER_BYTES, lane))
                 .thenApply(Frames::prefixBytes)
                 .thenCompose(prefixBytes -> prefixBytes == 0
                         ? completedFuture(Frames.NONE)
-                        : store.get(name, 0, prefixBytes, lane).thenApply(Frames::read))
+                        : fetched.counting(store.get(name, 0, prefixBytes, lane))
+                                .thenApply(Frames::read))
                 .thenApply(frames -> {
                     tables.put(name, frames);
                     return frames;

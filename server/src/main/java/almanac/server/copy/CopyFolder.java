@@ -247,6 +247,15 @@ public final class CopyFolder implements MappedFiles {
                         : Threads.submit(packer, () -> requireNonNull(openForNeighbour(name, true))));
     }
 
+    /** All that this node has read from the store and from its neighbours. */
+    public long fetchedBytes() {
+        return store.fetched().bytes();
+    }
+
+    public long mappedBytes() {
+        return mapped.values().stream().mapToLong(Mapping::bytes).sum();
+    }
+
     /** Null if it should be compressed first, and this thread may not. */
     private @Nullable FileChannel openForNeighbour(String name, boolean mayPack) {
         try {
@@ -324,7 +333,8 @@ public final class CopyFolder implements MappedFiles {
         String name = nameOf(file);
         for (String source : route.neighbours()) {
             try {
-                return download.by(sink -> neighbours.stream(source, name, file.length(), sink));
+                return download.by(sink -> neighbours.stream(
+                        source, name, file.length(), store.fetched().counting(sink)));
             } catch (IOException | RuntimeException e) {
                 LOG.debug("{} didn't send a sound {}", source, name, e);
                 disk.discard(path);

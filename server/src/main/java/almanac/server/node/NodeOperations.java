@@ -6,6 +6,7 @@ import almanac.server.copy.CopyFolder;
 import almanac.server.http.Operations;
 import almanac.server.net.PeerNetwork;
 import almanac.server.store.Neighbours;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -13,9 +14,6 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.core.http.HttpServerRequest;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's health, status and metrics, and its door for other nodes. */
@@ -50,6 +47,14 @@ final class NodeOperations implements Operations {
         this.status = status;
         new JvmMemoryMetrics().bindTo(registry);
         new JvmGcMetrics().bindTo(registry);
+        FunctionCounter.builder("almanac_disk_written_bytes", this, _ -> ProcessFigures.writtenBytes())
+                .register(registry);
+        Gauge.builder("almanac_resident_bytes", ProcessFigures::residentBytes).register(registry);
+        if (copies != null) {
+            FunctionCounter.builder("almanac_fetched_bytes", copies, CopyFolder::fetchedBytes)
+                    .register(registry);
+            Gauge.builder("almanac_mapped_bytes", copies::mappedBytes).register(registry);
+        }
         Tasks.repeat(engine.node().scheduler(), "metrics", 2000, this::sample);
         Tasks.repeat(engine.node().scheduler(), "footprint", 5000, this::sampleFootprint);
     }
@@ -119,20 +124,9 @@ final class NodeOperations implements Operations {
         Footprint footprint = engine.node().compute(() -> Footprint.of(status.folder()));
         set("folder_bytes", footprint.bytes());
         set("folder_files", footprint.files());
-        set("anonymous_bytes", anonymousBytes());
+        set("anonymous_bytes", ProcessFigures.anonymousBytes());
         // A store with many files is counted less often.
         engine.node().scheduler().sleep(Math.min(600_000, 100 * (engine.node().nowMillis() - startMillis)));
-    }
-
-    /** This process's resident memory that no file backs, or 0 outside Linux. Linux counts a ZGC heap apart, as shared. */
-    private static long anonymousBytes() {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"))) {
-            return lines.filter(line -> line.startsWith("RssAnon:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-                    .sum();
-        } catch (IOException e) {
-            return 0;
-        }
     }
 
     private void set(String name, long value) {
