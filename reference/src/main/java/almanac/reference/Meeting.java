@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** What an upload, a restore or an undo makes of a table's edits. All other keys follow its file. */
 public final class Meeting {
@@ -21,11 +22,20 @@ public final class Meeting {
 
     /** @param before the edited keys just before the commit, with columns under the names that they are to have */
     public Meeting(Map<String, Edited> before, Incoming incoming) {
+        this(before, incoming, _ -> true);
+    }
+
+    /** For a merge, whose file is the previous one with its rows put in. Only the keys that it names meet their edits. */
+    public Meeting(Map<String, Edited> before, Incoming incoming, Predicate<String> named) {
         this.incoming = incoming;
         if (incoming.way() instanceof Restore(Map<String, Edited> restored)) {
             edits.putAll(restored);
         }
         before.forEach((key, edited) -> {
+            if (!named.test(key)) {
+                edits.put(key, edited);
+                return;
+            }
             KeyMeeting meeting = new KeyMeeting(key, edited, incoming);
             edits.put(key, meeting.result);
             meeting.counts.forEach(count -> keys(counted, count).add(key));

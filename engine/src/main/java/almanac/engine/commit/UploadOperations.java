@@ -173,7 +173,7 @@ final class UploadOperations {
                 upload.isRestore() ? Commit.Kind.RESTORE : Commit.Kind.REPLACE,
                 upload.request().token(),
                 upload.id(),
-                replacement.changes(),
+                replacement.knownChanges(),
                 draft.nextBase(rebased.contentOf(table, replacement)),
                 rebased.editsOver(table, replacement));
         if (upload.isRestore()

@@ -12,7 +12,6 @@ import almanac.format.Notes;
 import almanac.format.RebaseRule;
 import almanac.format.Row;
 import almanac.format.RunBuffer;
-import almanac.format.Schema;
 import almanac.format.Table;
 import almanac.format.Terms;
 import almanac.format.Value;
@@ -45,18 +44,20 @@ final class Meetings {
     private final RebaseRule rule;
     private final Terms terms;
     private final boolean keepsRuns;
+    private final boolean keepsNotes;
     private long rebased;
     private long kept;
     private long overwritten;
     private long clashes;
 
-    Meetings(Table table, Schema schema, RebaseRule rule, Terms terms, boolean keepsRuns) {
+    Meetings(Table table, Replacement replacement, RebaseRule rule, Terms terms, boolean keepsRuns) {
         this.table = table;
         this.oldCells = table.schema().cellCount();
-        this.freshCells = schema.cellCount();
+        this.freshCells = replacement.schema().cellCount();
         this.rule = rule;
         this.terms = terms;
         this.keepsRuns = keepsRuns;
+        this.keepsNotes = replacement.merged() != null;
     }
 
     /** Lets go of their rows afterwards. */
@@ -107,7 +108,7 @@ final class Meetings {
             edits.add(key, entry);
         }
         if (terms.earlier() != Terms.Earlier.GIVE_WAY
-                && (earlier != null || !result.notes().isEmpty())) {
+                && (earlier != null || !result.notes().isEmpty() || (keepsNotes && !known.isEmpty()))) {
             notes.add(key, result.notes().encode());
         }
         if (result.fate().isWorthReporting()) {

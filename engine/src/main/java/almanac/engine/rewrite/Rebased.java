@@ -48,10 +48,15 @@ public record Rebased(
     }
 
     public Base.Live contentOf(Table table, Replacement replacement) {
+        Merged merged = replacement.merged();
         return new Base.Live(
                 replacement.schema(),
                 replacement.fileOver(table),
-                concat(replacement.notes(), notes),
+                concat(
+                        merged == null
+                                ? replacement.notes()
+                                : merged.notesOver(table.base().notes()),
+                        notes),
                 replacement.renames());
     }
 

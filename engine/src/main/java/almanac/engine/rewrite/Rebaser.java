@@ -1,5 +1,7 @@
 package almanac.engine.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@link RebaseRule} to a table's edits, in rounds. The builder's first round takes all that there are; each
- * later one only those committed meanwhile, so that the last, which the committer does, is short.
+ * later one only those committed meanwhile, so that the last, which the committer does, is short. A merge meets only
+ * the edits of the keys that it names.
  */
 public final class Rebaser {
     private static final int PARTITIONS_AT_ONCE = 4;
@@ -56,6 +59,9 @@ public final class Rebaser {
             Damage.Loss loss = Damage.isLoss(e) ? node.damage().survey(name) : null;
             if (loss == null) {
                 throw e;
+            }
+            if (replacement.merged() != null) {
+                throw Damage.error();
             }
             return round(Remains.of(table, loss, soFar.terms()), soFar);
         }
@@ -86,6 +92,14 @@ public final class Rebaser {
         final Rebased soFar;
         final List<Run> runs;
         final List<Layer> layers;
+
+        /** Of the keys that a merge names. Null for any other upload. */
+        final @Nullable List<Layer> named;
+
+        /** The layers that are walked: those of the edits, or a merge's if they are smaller. */
+        final List<Layer> walked;
+
+        final boolean walksEdits;
         final RebaseRule rule;
         final boolean keepsRuns;
         final int sliceBits;
@@ -97,19 +111,29 @@ public final class Rebaser {
             this.soFar = soFar;
             this.runs = runs;
             this.layers = Run.layers(runs);
+            Merged merged = replacement.merged();
+            this.named = merged == null ? null : merged.layers();
+            this.walksEdits = merged == null
+                    || soFar.through() > 0
+                    || Run.bytes(runs) <= merged.named().bytes();
+            this.walked = walksEdits ? layers : requireNonNull(named);
+            long bytes = walksEdits
+                    ? Run.bytes(runs)
+                    : requireNonNull(merged).named().bytes();
             Terms terms = soFar.terms();
             this.rule = new RebaseRule(table.schema().renamed(replacement.renames()), replacement.schema(), terms);
             boolean mostStay =
                     terms.earlier() == Terms.Earlier.STAND || terms.earlier() == Terms.Earlier.STAY_IF_REPEATED;
             // A few edits are cheaper to write again than to leave in runs of their own.
-            this.keepsRuns = soFar.seen().isEmpty()
-                    ? mostStay
-                            && rule.keepsPositions()
-                            && Run.bytes(runs) > node.sizes().inlineMergeBytes()
-                    : soFar.keepsRuns();
-            this.sliceBits = Slice.bitsFor(layers, node.sizes().sliceBytes());
-            this.partitionBits = Math.min(
-                    sliceBits, Slice.bitsToSplit(Run.bytes(runs), node.sizes().runFileBytes() / PARTITIONS_AT_ONCE));
+            this.keepsRuns = merged != null
+                    || (soFar.seen().isEmpty()
+                            ? mostStay
+                                    && rule.keepsPositions()
+                                    && Run.bytes(runs) > node.sizes().inlineMergeBytes()
+                            : soFar.keepsRuns());
+            this.sliceBits = Slice.bitsFor(walked, node.sizes().sliceBytes());
+            this.partitionBits =
+                    Math.min(sliceBits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes() / PARTITIONS_AT_ONCE));
         }
 
         Rebased run() {
@@ -117,7 +141,7 @@ public final class Rebaser {
             RunWriter notes = new RunWriter(node, objects, table.hash(), partitionBits);
             RunWriter report = new RunWriter(node, objects, table.hash(), partitionBits);
             Tasks.forEach(node.scheduler(), 1 << partitionBits, PARTITIONS_AT_ONCE, partition -> {
-                Meetings meetings = new Meetings(table, replacement.schema(), rule, soFar.terms(), keepsRuns);
+                Meetings meetings = new Meetings(table, replacement, rule, soFar.terms(), keepsRuns);
                 for (Slice slice : new Slice(partitionBits, partition).split(sliceBits)) {
                     meet(read(slice), meetings);
                 }
@@ -144,19 +168,39 @@ public final class Rebaser {
             }
         }
 
+        /** Leaves the keys that both a merge and the edits have, with their entries. */
+        private void keepShared(List<Key> keys, List<Value> values, @Nullable Value[] others) {
+            int count = 0;
+            for (int index = 0; index < others.length; index++) {
+                Value other = others[index];
+                if (other != null) {
+                    keys.set(count, keys.get(index));
+                    values.set(count++, walksEdits ? values.get(index) : other);
+                }
+            }
+            keys.subList(count, others.length).clear();
+            values.subList(count, others.length).clear();
+        }
+
         private Meetings.Batch read(Slice slice) {
-            MergeCursor cursor = node.layers().open(layers, table.hash(), slice, lane);
+            MergeCursor cursor = node.layers().open(walked, table.hash(), slice, lane);
             List<Key> keys = new ArrayList<>();
             List<Value> entries = new ArrayList<>();
             node.compute(() -> {
                 while (cursor.next()) {
-                    if (cursor.version() > soFar.through()) {
+                    if (!walksEdits || cursor.version() > soFar.through()) {
                         keys.add(cursor.key());
                         entries.add(cursor.value());
                     }
                 }
                 return true;
             });
+            if (named != null) {
+                keepShared(
+                        keys,
+                        entries,
+                        node.layers().findAll(walksEdits ? named : layers, table.hash(), slice, keys, lane));
+            }
             Function<List<Layer>, CompletableFuture<Value[]>> find = stack ->
                     node.scheduler().spawn(() -> node.layers().findAll(stack, table.hash(), slice, keys, lane));
             var earlier = find.apply(Run.layers(soFar.seen()));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param renames turn the table's columns into their namesakes in {@code schema}
  * @param changes unless this is null, {@code file} has only a difference from the previous file
+ * @param merged null unless it is a merge
  */
 public record Replacement(
         Schema schema,
@@ -26,9 +27,10 @@ public record Replacement(
         FileLayer file,
         @Nullable FileChanges changes,
         List<Run> carried,
-        List<Run> notes) {
+        List<Run> notes,
+        @Nullable Merged merged) {
     public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
-        return new Replacement(schema, renames, file, null, List.of(), List.of());
+        return new Replacement(schema, renames, file, null, List.of(), List.of(), null);
     }
 
     /** A file of so many rows, as its difference from the previous one. */
@@ -36,12 +38,23 @@ public record Replacement(
             Schema schema, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
         List<Run> runs = run.isEmpty() ? List.of() : List.of(run);
         FileLayer file = new FileLayer(FileSet.EMPTY, RowSet.EMPTY, runs, rows, endsWithLineBreak);
-        return new Replacement(schema, List.of(), file, changes, List.of(), List.of());
+        return new Replacement(schema, List.of(), file, changes, List.of(), List.of(), null);
     }
 
     /** For a file that has turned out to be the previous one. */
     public Replacement unchanged() {
-        return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak());
+        return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak())
+                .from(merged);
+    }
+
+    /** The same file, as the result of a merge. */
+    public Replacement from(@Nullable Merged merge) {
+        return new Replacement(schema, renames, file, changes, carried, notes, merge);
+    }
+
+    /** Against the previous file, if the two were compared. */
+    public @Nullable FileChanges knownChanges() {
+        return merged != null ? merged.changes() : changes;
     }
 
     /** All of its file. The table's may be moved and merged during an upload, so a difference doesn't name that itself. */

@@ -11,21 +11,22 @@ final class FileGuards {
 
     private FileGuards() {}
 
-    static void checkExpected(@Nullable Long expectedRows, FileLayer file) {
-        if (expectedRows != null && file.rows() != expectedRows) {
+    static void checkExpected(@Nullable Long expectedRows, long rows) {
+        if (expectedRows != null && rows != expectedRows) {
             throw ErrorCode.ROW_COUNT_MISMATCH
-                    .because("The file has " + file.rows() + " distinct keys, but expect_rows is " + expectedRows
+                    .because("The file has " + rows + " distinct keys, but expect_rows is " + expectedRows
                             + ". Check that it is whole, or correct the number.")
-                    .with("rows", file.rows());
+                    .with("rows", rows);
         }
     }
 
-    static void checkShrink(FileLayer previous, FileLayer file) {
+    static void checkShrink(FileLayer previous, FileLayer file, boolean isMerged) {
         boolean halves = 2 * file.rows() < previous.rows();
         boolean looksCut = file.rows() < previous.rows() && previous.endsWithLineBreak() && !file.endsWithLineBreak();
         if (previous.rows() >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
             throw ErrorCode.TOO_FEW_ROWS
-                    .because("The file has " + file.rows() + " rows, where the previous one had " + previous.rows()
+                    .because((isMerged ? "The merged file would have " : "The file has ") + file.rows()
+                            + " rows, where the previous one had " + previous.rows()
                             + (looksCut ? ", and it stops inside a line, as if it was cut" : "")
                             + ". Check that it is whole. If it is, send it with allow_shrink=true.")
                     .with("rows", file.rows())

@@ -50,7 +50,8 @@ final class Likeness implements AutoCloseable {
         this.workshop = workshop;
         this.upload = upload;
         // A row that is only marked has no place in the file's order, which the choice among duplicates needs.
-        this.isOver = upload.options().duplicates() != Duplicates.REFUSE;
+        this.isOver = upload.options().duplicates() != Duplicates.REFUSE
+                || !upload.options().replaces();
     }
 
     /** How many bytes of records a difference from this file may have. The upload that has more is stored whole. */

@@ -94,7 +94,7 @@ final class Receiver {
                 sizes.rowFileBytes(),
                 upload.resumable() ? 0 : sizes.keyedBytes(),
                 file -> {
-                    if (!upload.options().dryRun() && !likeness.isComparing()) {
+                    if (upload.options().replaces() && !upload.options().dryRun() && !likeness.isComparing()) {
                         staging.offer(file, seed);
                     }
                 });

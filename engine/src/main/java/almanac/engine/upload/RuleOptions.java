@@ -16,14 +16,42 @@ import org.jspecify.annotations.Nullable;
  * out of a request's fingerprint.
  *
  * @param renames each as {@code old:new}
+ * @param mode null for a replace
+ * @param deleteColumn marks the rows that a merge takes out
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RuleOptions(
         Terms.@Nullable OnClash onClash,
         @Nullable Boolean allowShrink,
         @Nullable Long expectRows,
-        @Nullable List<String> renames) {
-    public static final RuleOptions UNSTATED = new RuleOptions(null, null, null, null);
+        @Nullable List<String> renames,
+        @Nullable Mode mode,
+        @Nullable String deleteColumn) {
+    public static final RuleOptions UNSTATED = new RuleOptions(null, null, null, null, null, null);
+
+    public enum Mode {
+        /** The file has only the rows that changed. */
+        MERGE
+    }
+
+    public RuleOptions {
+        if (deleteColumn != null && mode != Mode.MERGE) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "delete_column is only for a merge. Leave it out, or merge the file.");
+        }
+        if (renames != null && mode != null) {
+            throw ErrorCode.INVALID_REQUEST.because("Only a replace can rename columns. Leave rename out.");
+        }
+    }
+
+    /** Those of a replace. */
+    public RuleOptions(
+            Terms.@Nullable OnClash onClash,
+            @Nullable Boolean allowShrink,
+            @Nullable Long expectRows,
+            @Nullable List<String> renames) {
+        this(onClash, allowShrink, expectRows, renames, null, null);
+    }
 
     /** The field of a refusal that says that the renames don't fit the table's columns. */
     static final String RENAME = "rename";

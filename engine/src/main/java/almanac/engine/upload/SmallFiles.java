@@ -35,7 +35,8 @@ final class SmallFiles {
 
     @Nullable
     SmallFile build(Upload draft, Body body, Encoding encoding) {
-        if (encoding.compression() != Encoding.Compression.NONE) {
+        if (encoding.compression() != Encoding.Compression.NONE
+                || !draft.options().replaces()) {
             return null;
         }
         CompletableFuture<Body> whole = body.unasked().orElse(null);

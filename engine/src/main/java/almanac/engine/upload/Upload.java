@@ -16,6 +16,7 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
 import almanac.engine.history.History;
+import almanac.engine.rewrite.Merged;
 import almanac.engine.rewrite.Replacement;
 import almanac.format.Rename;
 import almanac.format.Schema;
@@ -199,9 +200,15 @@ public record Upload(
     public void check(Table current, Replacement replacement) {
         check(current);
         checkColumns(current, replacement.renames(), replacement.schema());
-        FileGuards.checkExpected(options.ruleOptions().expectRows(), replacement.file());
+        Merged merged = replacement.merged();
+        if (merged != null && current.exists() && !current.schema().equals(replacement.schema())) {
+            throw conflict(current, "The table was made while the file arrived. Send the file again.");
+        }
+        FileGuards.checkExpected(
+                options.ruleOptions().expectRows(),
+                merged != null ? merged.keys() : replacement.file().rows());
         if (!policy.allowsShrink() && !options.allowEmpty()) {
-            FileGuards.checkShrink(current.base().file(), replacement.file());
+            FileGuards.checkShrink(current.base().file(), replacement.file(), merged != null);
         }
     }
 
@@ -225,13 +232,45 @@ public record Upload(
                             + Problem.quote(uploaded.key())
                             + ". If it was renamed, say so with rename=old:new. To change the key, drop the table first.");
         }
-        if (!options.allowSchemaChange()) {
+        if (!mayChangeColumns()) {
             throw mismatch(schema, uploaded.columns());
         }
     }
 
-    /** The columns that the table gets from a header: those that it has keep their order and spelling. */
+    private boolean mayChangeColumns() {
+        return options.allowSchemaChange() && options.replaces();
+    }
+
+    /** The columns in which a file with this header is read: those that the table gets, then any delete column. */
     Schema schemaFor(Table current, List<String> header) {
+        String marks = options.ruleOptions().deleteColumn();
+        if (marks == null) {
+            return tableSchemaFor(current, header);
+        }
+        List<String> columns = new ArrayList<>(header);
+        int index = Schema.indexOf(header, marks);
+        if (index < 0 || header.size() == 1) {
+            throw ErrorCode.UNKNOWN_COLUMN.because("delete_column=" + Problem.quote(marks)
+                    + " must be one of the file's columns, " + Problem.quote(header) + ", beside its key.");
+        }
+        if (current.exists() && Schema.indexOf(current.schema().columns(), marks) >= 0) {
+            throw ErrorCode.INVALID_REQUEST.because("delete_column=" + Problem.quote(marks)
+                    + " is a column of the table, but it would not be stored. Give it another name.");
+        }
+        columns.remove(index);
+        Schema stored = tableSchemaFor(current, columns);
+        return new Schema(
+                Stream.concat(stored.columns().stream(), Stream.of(marks)).toList(), stored.keyIndex());
+    }
+
+    /** The table's columns, of those that {@link #schemaFor} gave. */
+    Schema stored(Schema read) {
+        int count = read.columns().size() - (options.ruleOptions().deleteColumn() == null ? 0 : 1);
+        return new Schema(read.columns().subList(0, count), read.keyIndex());
+    }
+
+    /** Those that the table has keep their order and spelling. */
+    private Schema tableSchemaFor(Table current, List<String> header) {
         List<Rename> renames = renames(current);
         Schema own = current.exists() ? current.schema().renamed(renames) : null;
         List<String> columns = new ArrayList<>();
@@ -247,7 +286,7 @@ public record Upload(
         String key = Objects.requireNonNullElse(options.key(), own != null ? own.key() : header.getFirst());
         int keyIndex = Schema.indexOf(columns, key);
         if (keyIndex < 0 && own != null && Schema.indexOf(own.columns(), key) >= 0) {
-            throw options.allowSchemaChange()
+            throw mayChangeColumns()
                     ? conflict(
                             current,
                             "The file lacks the key column " + Problem.quote(key)
@@ -267,14 +306,19 @@ public record Upload(
         return ErrorCode.CONFLICT.because(message).with("version", current.version());
     }
 
-    private static AlmanacException mismatch(Schema schema, List<String> header) {
+    private AlmanacException mismatch(Schema schema, List<String> header) {
         List<String> missing = schema.missingFrom(header);
         List<String> added = new Schema(header, 0).missingFrom(schema.columns());
         return ErrorCode.SCHEMA_MISMATCH.because("The file's columns differ from the table's:"
                 + (missing.isEmpty() ? "" : " it lacks " + Problem.quote(missing) + ";")
                 + (added.isEmpty() ? "" : " it adds " + Problem.quote(added) + ";")
-                + " fix the header, or change the table's columns with allow_schema_change=true."
-                + (missing.isEmpty() || added.isEmpty()
+                + (options.replaces()
+                        ? " fix the header, or change the table's columns with allow_schema_change=true."
+                        : " fix the header. Only a replace can change the table's columns.")
+                + (options.merges() && !added.isEmpty()
+                        ? " If a column marks deleted rows, name it with delete_column."
+                        : "")
+                + (missing.isEmpty() || added.isEmpty() || !options.replaces()
                         ? ""
                         : " A renamed column keeps its edits with rename=old:new."));
     }

@@ -35,6 +35,15 @@ public record UploadOptions(
                 null, base, refuse, true, false, true, Duplicates.REFUSE, true, true, null, null, null, null);
     }
 
+    public boolean merges() {
+        return ruleOptions().mode() == RuleOptions.Mode.MERGE;
+    }
+
+    /** Whether its rows are all of the table's next file. */
+    boolean replaces() {
+        return ruleOptions().mode() == null;
+    }
+
     boolean refuses() {
         return refuse != null ? refuse : base != null;
     }

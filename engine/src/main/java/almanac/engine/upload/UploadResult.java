@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows the file's distinct keys
  * @param previousRows those of the previous file
  * @param schema null only in a result that 0.1.0 saved
- * @param changes against the previous file, if the upload was stored as a difference
+ * @param changes against the previous file, if the upload was a merge or was stored as a difference
  * @param preview only for a dry run, whose {@code version} is the one that it was compared with
  */
 public record UploadResult(
@@ -45,7 +45,7 @@ public record UploadResult(
                 before.base().file().rows(),
                 replacement.schema(),
                 rebased.counts(),
-                replacement.changes(),
+                replacement.knownChanges(),
                 preview);
     }
 

@@ -10,6 +10,7 @@ import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
+import almanac.engine.rewrite.Merged;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Rebaser;
 import almanac.engine.rewrite.Replacement;
@@ -17,6 +18,8 @@ import almanac.engine.serve.Staging;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
+import almanac.format.Commit;
+import almanac.format.FileChanges;
 import almanac.format.FileLayer;
 import almanac.format.FileRef;
 import almanac.format.FileSet;
@@ -39,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Receive</b> ({@link Receiver}): the rows are packed into row files as they arrive. Each is saved and then
  *       fetched by the copies, while edits flow on.
  *   <li><b>Build</b> ({@link FileBuilder}): the copies index the row files. A small table is sorted instead, and a file
- *       that is much like the previous one becomes a {@link Difference}.
+ *       that is much like the previous one becomes a {@link Difference}, as does a merge
+ *       ({@link MergeBuilder}).
  *   <li><b>Rebase</b>: the table's edits are rebased, then those that came meanwhile, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
@@ -115,21 +119,50 @@ final class UploadWorkflow {
         boolean endsWithLineBreak =
                 parts.stream().noneMatch(part -> part.totals().endsInsideLine());
         try {
-            Repeats repeats = Repeats.of(node, parts);
-            DifferenceBuilder differences =
-                    new DifferenceBuilder(node, workshop, upload, arrivals.likeness, checkedTable());
-            Replacement built = differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
-            if (built != null) {
+            Replacement built = upload.options().merges()
+                    ? merged(upload.stored(schema), fresh, endsWithLineBreak)
+                    : replaced(schema, fresh, Repeats.of(node, parts), endsWithLineBreak);
+            if (built.changes() != null) {
                 checkRoom(built.fileOver(checkedTable()).bytes());
-            } else {
-                RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
-                built = Replacement.of(schema, upload.renames(checkedTable()), whole(all, endsWithLineBreak));
             }
             filesDone = files;
             return built;
         } catch (AlmanacException e) {
             throw e.code() == ErrorCode.DUPLICATE_KEY ? DuplicateLines.locate(node, e, parts) : e;
         }
+    }
+
+    private Replacement replaced(Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak) {
+        DifferenceBuilder differences =
+                new DifferenceBuilder(node, workshop, upload, arrivals.likeness, checkedTable());
+        Replacement built = differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
+        if (built != null) {
+            return built;
+        }
+        RowSet all = repeats.isEmpty() ? fresh : differences.withRepeated(fresh, repeats, writer());
+        return Replacement.of(schema, upload.renames(checkedTable()), whole(all, endsWithLineBreak));
+    }
+
+    /** The merge that would leave too many differences stores the file whole. */
+    private Replacement merged(Schema schema, RowSet rows, boolean endsWithLineBreak) {
+        Table table = checkedTable();
+        FileLayer previous = table.base().file();
+        MergeBuilder builder = new MergeBuilder(node, workshop, upload, table, schema);
+        Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects));
+        FileChanges changes = merged.changes();
+        Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : merged.named();
+        // The next whole file is judged by how the last whole one ended.
+        boolean endsLines = previous.rows() == 0 ? endsWithLineBreak : previous.endsWithLineBreak();
+        Replacement built = Replacement.ofDifference(
+                        schema, run, changes, previous.rows() + changes.added() - changes.removed(), endsLines)
+                .from(merged);
+        if (upload.options().dryRun() || run.bytes() <= arrivals.likeness.roomOver(previous)) {
+            return built;
+        }
+        upload.check(checkedTable(), built);
+        RowSet all = node.damage()
+                .explaining(upload.table(), () -> builder.allRows(built.fileOver(checkedTable()), writer()));
+        return Replacement.of(schema, List.of(), whole(all, endsLines)).from(merged);
     }
 
     private FileLayer whole(RowSet rows, boolean endsWithLineBreak) {
@@ -175,7 +208,8 @@ final class UploadWorkflow {
                 file,
                 null,
                 carried,
-                copy(Run.layers(source.base().notes()), source.hash()));
+                copy(Run.layers(source.base().notes()), source.hash()),
+                null);
     }
 
     private List<Run> copy(List<Layer> layers, KeyHash hash) {
@@ -245,7 +279,9 @@ final class UploadWorkflow {
         Limits.checkUpload(
                 rows, parts.stream().mapToLong(part -> part.totals().bytes()).sum());
         if (rows == 0 && !upload.options().allowEmpty()) {
-            throw ErrorCode.EMPTY_UPLOAD.because("The file has no rows. To empty the table, add allow_empty=true.");
+            throw ErrorCode.EMPTY_UPLOAD.because("The file has no rows. To "
+                    + (upload.options().merges() ? "merge it all the same" : "empty the table")
+                    + ", add allow_empty=true.");
         }
     }
 

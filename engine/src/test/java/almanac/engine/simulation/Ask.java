@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** One write of a client, however often it is sent. Its token is its own, which is how a commit is traced back to it. */
@@ -70,6 +71,16 @@ final class Ask {
 
     RuleOptions rule() {
         return Objects.requireNonNullElse(options().rule(), RuleOptions.UNSTATED);
+    }
+
+    /** The keys whose edits it meets. */
+    Predicate<String> named() {
+        return intent instanceof Intent.Replace(UploadOptions options, String key, List<Csv> parts) && options.merges()
+                ? parts.stream()
+                        .flatMap(part -> part.rows().stream())
+                        .map(row -> row.get(key))
+                        .collect(Collectors.toSet())::contains
+                : _ -> true;
     }
 
     /** The new name of each column that gets one. */

@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
  * @param unended whether that line lacks its line break
  */
 record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, boolean unended) {
+    static final String DELETE_COLUMN = "gone";
+
     Csv(List<String> header, List<Map<String, String>> rows, boolean ragged) {
         this(header, rows, ragged, false);
     }
@@ -66,6 +68,21 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
             throw ErrorCode.ROW_COUNT_MISMATCH.because("");
         }
         return new Model(0, key, columns, rows, rows, parts.stream().noneMatch(Csv::unended), Map.of(), 0);
+    }
+
+    /** The table's file with the rows of a merge put in or taken out. */
+    static Model merged(Model merge, Model table) {
+        Set<String> columns = new TreeSet<>(merge.columns());
+        columns.remove(DELETE_COLUMN);
+        Map<String, Map<String, String>> rows = new TreeMap<>(table.file());
+        merge.file()
+                .forEach((key, row) -> rows.compute(
+                        key,
+                        (_, _) -> Set.of("true", "1").contains(row.getOrDefault(DELETE_COLUMN, ""))
+                                ? null
+                                : Model.project(row, columns)));
+        boolean endsLines = table.file().isEmpty() ? merge.endsLines() : table.endsLines();
+        return new Model(0, merge.key(), columns, rows, rows, endsLines, Map.of(), 0);
     }
 
     /** The text in a few pieces, with a pause before each. If it is {@code cut}, the connection breaks on the way. */

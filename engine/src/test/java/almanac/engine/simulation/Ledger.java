@@ -165,6 +165,10 @@ final class Ledger {
             verdict.must().add(e.code());
         }
         judgeColumns(ask, base, table, verdict);
+        if (ask.options().merges() && table.exists() && !at(base).exists()) {
+            // The table may have got its columns in another order meanwhile.
+            verdict.may().add(ErrorCode.CONFLICT);
+        }
         Model incoming;
         try {
             incoming = incoming(ask, table);
@@ -177,7 +181,8 @@ final class Ledger {
                 && incoming.size().isTooSmallAfter(table.size())) {
             verdict.must().add(ErrorCode.TOO_FEW_ROWS);
         }
-        Replaced replaced = new Replaced(table, incoming, base, way(ask, opening, incoming), this::mayBeForgotten);
+        Replaced replaced =
+                new Replaced(table, incoming, ask.named(), base, way(ask, opening, incoming), this::mayBeForgotten);
         if (replaced.remembering.mayConflict()) {
             (replaced.forgetting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
@@ -218,10 +223,12 @@ final class Ledger {
             Set<String> header =
                     parts.getFirst().header().stream().map(Schema::fold).collect(Collectors.toCollection(TreeSet::new));
             header.remove(key);
+            header.remove(Csv.DELETE_COLUMN);
             if (!key.equals(table.key())) {
                 verdict.must().add(ErrorCode.CONFLICT);
             }
-            if (!options.allowSchemaChange() && !(key.equals(table.key()) && header.equals(table.columns()))) {
+            if ((!options.allowSchemaChange() || options.merges())
+                    && !(key.equals(table.key()) && header.equals(table.columns()))) {
                 verdict.must().add(ErrorCode.SCHEMA_MISMATCH);
             }
         } else if (ask.intent instanceof Intent.Restore restore && restore.version() <= table.version()) {
@@ -234,7 +241,8 @@ final class Ledger {
 
     private Model incoming(Ask ask, Model table) {
         if (ask.intent instanceof Intent.Replace replace) {
-            return Csv.read(replace.parts(), replace.key(), replace.options());
+            Model read = Csv.read(replace.parts(), replace.key(), replace.options());
+            return replace.options().merges() ? Csv.merged(read, table) : read;
         }
         Intent.Restore restore = (Intent.Restore) ask.intent;
         if (table.version() > 0 && restore.version() > table.version()) {

@@ -28,15 +28,26 @@ final class Replaced {
     private final Model before;
     private final Model incoming;
     private final Incoming terms;
+    private final Predicate<String> named;
     private final Set<String> forgettable = new TreeSet<>();
 
-    /** @param before with its columns renamed */
-    Replaced(Model before, Model incoming, long base, Incoming.Way way, Predicate<Edited> mayBeForgotten) {
+    /**
+     * @param before with its columns renamed
+     * @param named the keys that meet their edits
+     */
+    Replaced(
+            Model before,
+            Model incoming,
+            Predicate<String> named,
+            long base,
+            Incoming.Way way,
+            Predicate<Edited> mayBeForgotten) {
         this.before = before;
         this.incoming = incoming;
+        this.named = named;
         terms = new Incoming(incoming.columns(), incoming.file()::get, base, way);
         before.edited().forEach((key, edited) -> {
-            if (edited.editedAt() <= base && mayBeForgotten.test(edited)) {
+            if (named.test(key) && edited.editedAt() <= base && mayBeForgotten.test(edited)) {
                 forgettable.add(key);
             }
         });
@@ -140,6 +151,6 @@ final class Replaced {
     private Meeting meet(Predicate<String> forgotten) {
         Map<String, Edited> edited = new TreeMap<>(before.edited());
         forgettable.stream().filter(forgotten).forEach(edited::remove);
-        return new Meeting(edited, terms);
+        return new Meeting(edited, terms, named);
     }
 }

@@ -45,7 +45,7 @@ final class Uploader {
             restore(ledger);
             return;
         }
-        Intent.Replace replace = work.anyUpload(ledger);
+        Intent.Replace replace = dice.chance(0.3) ? work.anyMerge(ledger) : work.anyUpload(ledger);
         Ask ask = work.auditor.ask(ledger, replace);
         UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
         if (result != null && dice.chance(0.5)) {

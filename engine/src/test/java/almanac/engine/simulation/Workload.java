@@ -155,6 +155,54 @@ final class Workload {
                 new ArrayList<>(List.of(new Csv(header, dice.shuffled(rows), dice.chance(0.03), dice.chance(0.15)))));
     }
 
+    /** Some keys, with the previous file's rows, the table's or new ones. */
+    Intent.Replace anyMerge(Ledger ledger) {
+        Model table = ledger.now();
+        Intent.Replace like = anyUpload(ledger);
+        Model shape = table.exists() && dice.chance(0.9) ? table : shapeFor(table);
+        boolean deletes = dice.chance(0.6);
+        List<Map<String, String>> rows = new ArrayList<>();
+        for (long count = dice.chance(0.03) ? 0 : dice.spread(keys); count > 0; count--) {
+            String key = anyKey();
+            Map<String, String> row =
+                    row(shape, key, dice.oneOf(table.file(), table.rows()).get(key), 0.3);
+            row.put(Csv.DELETE_COLUMN, dice.oneOf("", "", "", "0", "false", "1", "true"));
+            if (dice.chance(0.1)
+                    || rows.stream().noneMatch(other -> other.get(shape.key()).equals(key))) {
+                rows.add(row);
+            }
+        }
+        List<String> header = headerFor(shape);
+        if (deletes) {
+            header.add(1 + dice.below(header.size()), Csv.DELETE_COLUMN);
+        }
+        UploadOptions options = like.options();
+        RuleOptions rule = anyRule(rows, Map.of());
+        return new Intent.Replace(
+                new UploadOptions(
+                        null,
+                        options.base(),
+                        options.refuse(),
+                        options.overwriteEdits(),
+                        options.dryRun(),
+                        options.create(),
+                        options.duplicates(),
+                        options.allowEmpty(),
+                        options.allowSchemaChange(),
+                        null,
+                        null,
+                        null,
+                        new RuleOptions(
+                                rule.onClash(),
+                                rule.allowShrink(),
+                                rule.expectRows(),
+                                null,
+                                RuleOptions.Mode.MERGE,
+                                deletes ? Csv.DELETE_COLUMN : null)),
+                shape.key(),
+                new ArrayList<>(List.of(new Csv(header, rows, dice.chance(0.03), dice.chance(0.15)))));
+    }
+
     /** Seldom any. Two columns may swap their names. */
     private Map<String, String> anyRenames(Model table) {
         if (!table.exists() || dice.chance(0.88)) {
@@ -178,13 +226,16 @@ final class Workload {
                         ? null
                         : renames.entrySet().stream()
                                 .map(name -> name.getKey() + ":" + name.getValue())
-                                .toList());
+                                .toList(),
+                null,
+                null);
     }
 
     Intent.Replace withAnotherRow(Intent.Replace replace) {
         Csv file = replace.parts().getFirst();
         List<Map<String, String>> rows = new ArrayList<>(file.rows());
         rows.add(row(Model.of(replace.key(), new TreeSet<>(COLUMNS), Map.of()), uniqueKey(), null, 1));
+        rows.getLast().put(Csv.DELETE_COLUMN, "");
         return new Intent.Replace(
                 replace.options(), replace.key(), List.of(new Csv(file.header(), rows, file.ragged())));
     }

@@ -1,0 +1,139 @@
+package almanac.engine.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.rewrite.Merged;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.ObjectWriter;
+import almanac.engine.storage.RunWriter;
+import almanac.engine.storage.TableScan;
+import almanac.engine.task.Tasks;
+import almanac.engine.upkeep.Compactor;
+import almanac.format.Decoder;
+import almanac.format.FileChanges;
+import almanac.format.FileLayer;
+import almanac.format.Layer;
+import almanac.format.RowFile;
+import almanac.format.RowSet;
+import almanac.format.Run;
+import almanac.format.RunBuffer;
+import almanac.format.Schema;
+import almanac.format.Slice;
+import almanac.format.Table;
+import almanac.format.Tiers;
+import almanac.format.Value;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a merge's rows into a run over the previous file. It reads that only by key, through the copies. Tasks only. */
+final class MergeBuilder {
+    private static final int AT_ONCE_BITS = 3;
+    private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
+
+    private final Node node;
+    private final Workshop workshop;
+    private final Upload upload;
+    private final Table table;
+    private final Schema schema;
+    private FileChanges changes = FileChanges.NONE;
+
+    /** The schema is the table's, without the delete column. */
+    MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema) {
+        this.node = node;
+        this.workshop = workshop;
+        this.upload = upload;
+        this.table = table;
+        this.schema = schema;
+    }
+
+    Merged build(RowSet rows, ObjectWriter objects) {
+        boolean isSmall = rows.recordBytes() <= node.sizes().keyedBytes();
+        Run named = (isSmall ? workshop.sorts() : workshop.largeSorts()).with(() -> write(rows, objects));
+        // Only a replace writes all the notes again, so merges keep their runs few.
+        List<Run> notes = Tiers.due(table.base().notes(), Long.MAX_VALUE);
+        Run joined = Compactor.merge(node, Run.layers(notes), table.hash(), () -> objects, Compactor.Sieve.ALL);
+        return new Merged(named, changes, notes, joined);
+    }
+
+    /** All the rows of a file that is stored whole after all. */
+    RowSet allRows(FileLayer file, RowFileWriter writer) {
+        try (writer;
+                TableScan scan =
+                        new TableScan(node, workshop.local(), schema, table.hash(), file.layers(), file.rowSet())) {
+            scan.forEach(
+                    1 << AT_ONCE_BITS,
+                    rows -> {
+                        RowFile.Packer packer = new RowFile.Packer();
+                        while (rows.next()) {
+                            packer.add(rows.array(), rows.start(), rows.end());
+                        }
+                        return packer.take();
+                    },
+                    writer::add);
+            return new RowSet(writer.finish());
+        }
+    }
+
+    private Run write(RowSet rows, ObjectWriter objects) {
+        long memoryBytes =
+                Math.min(workshop.differenceBytes(), 4L * node.sizes().keyedBytes());
+        SortedRows sorted =
+                new SortedRows(node, table.hash(), upload.options().duplicates(), rows, memoryBytes, objects);
+        int bitsForSize = Slice.bitsToSplit(rows.recordBytes(), node.sizes().runFileBytes() / 4);
+        int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
+        RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits);
+        Tasks.forEach(node.scheduler(), 1 << runBits, 1 << AT_ONCE_BITS, partition -> {
+            RunBuffer records = new RunBuffer();
+            for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
+                compare(slice, sorted.read(slice), records);
+            }
+            run.add(partition, records);
+        });
+        return run.finish();
+    }
+
+    private void compare(Slice slice, SortedRows.Some rows, RunBuffer out) {
+        FileRows.Source previous = FileRows.Source.of(upload.table(), table);
+        Value[] old = node.layers().findAll(previous.file().layers(), table.hash(), slice, rows.keys(), Lane.BULK);
+        for (int next = 0; next < old.length; ) {
+            int from = next;
+            int to = node.fileRows().fillFirst(previous, rows.keys(), old, from, Lane.BULK);
+            FileChanges found = node.compute(() -> add(rows, old, from, to, out));
+            changes = changes.plus(found);
+            next = to;
+        }
+    }
+
+    /** Lets go of the old rows afterwards. */
+    private FileChanges add(SortedRows.Some rows, @Nullable Value[] old, int from, int to, RunBuffer out) {
+        FileChanges found = FileChanges.NONE;
+        for (int index = from; index < to; index++) {
+            Value before = old[index];
+            Value after = valueOf(rows.cells().get(index));
+            out.add(rows.keys().get(index), after);
+            found = found.plus(
+                    FileChanges.ofRow(before == null ? null : before.cellsOver(null), after.cellsOver(null)));
+            old[index] = null;
+        }
+        return found;
+    }
+
+    /** The delete column's cell comes last. */
+    private Value valueOf(byte[] cells) {
+        if (upload.options().ruleOptions().deleteColumn() == null) {
+            return new Value(Layer.Kind.CHANGED, cells);
+        }
+        Decoder in = new Decoder(cells);
+        for (int cell = 0; cell < schema.cellCount(); cell++) {
+            in.bytes();
+        }
+        int end = in.position();
+        String mark = new String(in.bytes(), UTF_8);
+        return mark.equalsIgnoreCase("true") || mark.equals("1")
+                ? REMOVED
+                : new Value(Layer.Kind.CHANGED, Arrays.copyOf(cells, end));
+    }
+}

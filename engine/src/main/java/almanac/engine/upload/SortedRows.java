@@ -1,0 +1,127 @@
+package almanac.engine.upload;
+
+import almanac.engine.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.ObjectWriter;
+import almanac.engine.storage.RunWriter;
+import almanac.engine.task.Tasks;
+import almanac.format.FileLayer;
+import almanac.format.FileRef;
+import almanac.format.Key;
+import almanac.format.KeyHash;
+import almanac.format.Layer;
+import almanac.format.MergeCursor;
+import almanac.format.RecordSorter;
+import almanac.format.RowFile;
+import almanac.format.RowSet;
+import almanac.format.RunBuffer;
+import almanac.format.Slice;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An upload's rows in key order, one for each key. Those that don't fit in memory are sorted through the store. Tasks only. */
+final class SortedRows {
+    private static final int READS_AT_ONCE = 16;
+    private static final int SORTED_SLICE_BYTES = 256 << 10;
+
+    /** The rows of one slice. */
+    record Some(List<Key> keys, List<byte[]> cells) {}
+
+    private final Node node;
+    private final KeyHash hash;
+    private final Duplicates duplicates;
+    private final @Nullable RecordSorter inMemory;
+
+    /** In the file's order. */
+    private final List<Layer> spilled = new ArrayList<>();
+
+    SortedRows(Node node, KeyHash hash, Duplicates duplicates, RowSet rows, long memoryBytes, ObjectWriter objects) {
+        this.node = node;
+        this.hash = hash;
+        this.duplicates = duplicates;
+        List<RowSet> batches = batches(rows, memoryBytes);
+        inMemory = batches.size() > 1 ? null : sort(rows);
+        if (inMemory == null) {
+            batches.forEach(batch -> spill(batch, objects));
+        }
+    }
+
+    /** Of the slices that {@link #read} takes. */
+    int bits() {
+        return inMemory != null
+                ? inMemory.bits()
+                : Slice.bitsFor(spilled, node.sizes().sliceBytes());
+    }
+
+    Some read(Slice slice) {
+        List<MergeCursor> batches = spilled.stream()
+                .map(layer -> node.layers().open(List.of(layer), hash, slice, Lane.BULK))
+                .toList();
+        return node.compute(() -> {
+            RecordSorter sorter = inMemory != null ? inMemory : new RecordSorter(hash, 0);
+            batches.forEach(batch -> sorter.addAll(batch.rows()));
+            Some some = new Some(new ArrayList<>(), new ArrayList<>());
+            sorter.visit(inMemory != null ? slice : Slice.ALL, duplicates::choose, (keyHash, at) -> {
+                some.keys().add(new Key(keyHash, at.key()));
+                some.cells().add(at.value());
+            });
+            return some;
+        });
+    }
+
+    private static List<RowSet> batches(RowSet rows, long memoryBytes) {
+        List<List<FileRef>> batches = new ArrayList<>();
+        long bytes = 0;
+        for (FileRef file : rows.files()) {
+            if (batches.isEmpty() || bytes + file.recordBytes() > memoryBytes) {
+                batches.add(new ArrayList<>());
+                bytes = 0;
+            }
+            batches.getLast().add(file);
+            bytes += file.recordBytes();
+        }
+        return batches.stream().map(RowSet::new).toList();
+    }
+
+    private RecordSorter sort(RowSet rows) {
+        int sliceBytes = Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes());
+        RecordSorter sorter = new RecordSorter(hash, Slice.bitsToSplit(rows.recordBytes(), sliceBytes));
+        addAll(node, rows, duplicates, sorter);
+        return sorter;
+    }
+
+    static void addAll(Node node, RowSet rows, Duplicates duplicates, RecordSorter sorter) {
+        // Their order counts only where duplicates are allowed.
+        int atOnce = duplicates == Duplicates.REFUSE ? READS_AT_ONCE : 1;
+        Tasks.forEach(node.scheduler(), rows.files().size(), atOnce, index -> {
+            FileRef file = rows.files().get(index);
+            byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
+            node.compute(() -> {
+                RowFile.read(file, packed, sorter::addAll);
+                return true;
+            });
+        });
+    }
+
+    private void spill(RowSet batch, ObjectWriter objects) {
+        RecordSorter sorter = sort(batch);
+        int bits = Math.min(
+                sorter.bits(),
+                Slice.bitsToSplit(batch.recordBytes(), node.sizes().runFileBytes()));
+        RunWriter run = new RunWriter(node, () -> objects, hash, bits);
+        for (Slice partition : Slice.ALL.split(bits)) {
+            run.add(partition.index(), node.compute(() -> {
+                RunBuffer records = new RunBuffer();
+                sorter.visit(
+                        partition,
+                        duplicates::choose,
+                        (keyHash, at) ->
+                                records.add(new Key(keyHash, at.key()), new Value(Layer.Kind.CHANGED, at.value())));
+                return records;
+            }));
+        }
+        spilled.addAll(FileLayer.layersOf(List.of(run.finish())));
+    }
+}
