@@ -10,7 +10,6 @@ import almanac.engine.commit.Edit;
 import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Request;
-import almanac.engine.commit.Write;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
 import almanac.engine.quota.Quotas;
@@ -29,11 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Makes, edits, describes and drops tables. For tasks only. */
+/** Makes, edits, describes and drops tables. For tasks only, unless a method says otherwise. */
 public final class Tables {
     private static final long ASK_MILLIS = 1000;
 
@@ -87,8 +85,8 @@ public final class Tables {
         return writes.commit(name, new Operation.DropTable(Request.of(caller, new Content("drop", ""))));
     }
 
-    /** Returns the version at which the edits were saved. */
-    public Edited edit(TableName name, Caller caller, List<Edit> edits) {
+    /** Any thread, on which the edits are also checked and hashed. A refusal is thrown, or fails the future. */
+    public CompletableFuture<Edited> edit(TableName name, Caller caller, List<Edit> edits) {
         if (edits.isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A batch needs at least one edit.");
         }
@@ -96,10 +94,9 @@ public final class Tables {
             throw ErrorCode.TOO_LARGE.because("A batch has at most " + Limits.EDITS_PER_BATCH + " edits.");
         }
         rates.chargeEdits(name.tenant(), edits.size());
-        Supplier<Request> fingerprinted = () -> Request.of(caller, new Content("edit", edits));
-        Request request = Write.bytesOf(edits) > Limits.LIGHT_BYTES ? node.compute(fingerprinted) : fingerprinted.get();
-        Writes.Decided decided = writes.decide(name, new Operation.EditRows(request, edits));
-        return new Edited(decided.version(), decided.committer());
+        Request request = Request.of(caller, new Content("edit", edits));
+        return writes.submit(name, new Operation.EditRows(request, edits))
+                .thenApply(decided -> new Edited(decided.version(), decided.committer()));
     }
 
     /** A null leaves that setting as it is. */

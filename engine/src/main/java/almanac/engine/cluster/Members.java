@@ -11,6 +11,7 @@ import almanac.engine.task.Signal;
 import almanac.format.KeyHash;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,7 +75,7 @@ public final class Members {
     private final Scheduler scheduler;
     private final Calls calls;
     private final Set<String> watched = new HashSet<>();
-    /** For each node, what ends the calls that wait for it. */
+    /** For each node, what ends the calls that wait for it. Any thread may take one out. */
     private final Map<String, Set<Runnable>> whenDown = new HashMap<>();
 
     private volatile Map<Role, List<String>> byRole;
@@ -178,23 +179,33 @@ public final class Members {
      * little even when the call may take long. Tasks only.
      */
     public <R> R call(String node, Call<R> call, long timeoutMillis) {
-        CompletableFuture<R> reply = calls.send(node, call, timeoutMillis);
-        boolean commits = with(Role.COMMIT).contains(node);
-        if (commits) {
-            alert();
-        }
+        CompletableFuture<R> reply = send(node, call, timeoutMillis);
         // A node that seemed down beforehand gets a fair chance: it may be back.
         if (!isLive(node) && !scheduler.awaitDone(reply, PING_TIMEOUT_MILLIS) && !isLive(node)) {
             throw silent(node);
         }
-        Runnable giveUp = () -> reply.completeExceptionally(silent(node));
-        Set<Runnable> waiting = whenDown.computeIfAbsent(node, _ -> new LinkedHashSet<>());
-        waiting.add(giveUp);
-        try {
-            return scheduler.await(reply);
-        } finally {
-            waiting.remove(giveUp);
+        return scheduler.await(untilDown(node, reply));
+    }
+
+    /** As {@link #call} without the wait, for a node that seems alive. Tasks only. */
+    public <R> CompletableFuture<R> callLive(String node, Call<R> call, long timeoutMillis) {
+        return untilDown(node, send(node, call, timeoutMillis));
+    }
+
+    private <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
+        CompletableFuture<R> reply = calls.send(node, call, timeoutMillis);
+        if (with(Role.COMMIT).contains(node)) {
+            alert();
         }
+        return reply;
+    }
+
+    private <R> CompletableFuture<R> untilDown(String node, CompletableFuture<R> reply) {
+        Runnable giveUp = () -> reply.completeExceptionally(silent(node));
+        Set<Runnable> waiting = whenDown.computeIfAbsent(node, _ -> Collections.synchronizedSet(new LinkedHashSet<>()));
+        waiting.add(giveUp);
+        reply.whenComplete((_, _) -> waiting.remove(giveUp));
+        return reply;
     }
 
     private void giveUpCallsTo(String node) {

@@ -8,9 +8,11 @@ import almanac.engine.Problem;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.admit.HeavyCalls;
+import almanac.engine.task.Inbox;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
@@ -30,9 +32,11 @@ public final class Writes {
     }
 
     private final Node node;
+    private final Inbox inbox;
 
     public Writes(Node node) {
         this.node = node;
+        this.inbox = new Inbox(node.scheduler());
     }
 
     /** An exception leaves the outcome open. */
@@ -45,17 +49,36 @@ public final class Writes {
         return decide(table, operation).version();
     }
 
-    /** As {@link #send}. */
-    public Decided decide(TableName table, Operation operation) {
+    /** As {@link #send}, for any thread. Unless it is heavy or its first try fails, the write takes no task of its own. */
+    public CompletableFuture<Decided> submit(TableName table, Operation.EditRows edits) {
+        if (!node.catalog().hasSynced()) {
+            return node.scheduler().spawn(() -> decide(table, edits));
+        }
+        Write write = new Write(table, node.catalog().revision(), edits);
+        long deadline = node.nowMillis() + DEADLINE_MILLIS;
+        String committer = node.members().ranked(Role.COMMIT, table.toString()).getFirst();
+        if (isHeavy(write) || !node.members().isLive(committer)) {
+            return node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>()));
+        }
+        return inbox.submit(() -> node.members().callLive(committer, write, DEADLINE_MILLIS))
+                .thenApply(outcome -> new Decided(committer, outcome))
+                .exceptionallyCompose(failure -> mayPassOn(AlmanacException.unwrap(failure), deadline)
+                        ? node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>(Set.of(committer))))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private Decided decide(TableName table, Operation operation) {
         if (!node.catalog().hasSynced()) {
             node.catalog().sync();
         }
         Write write = new Write(table, node.catalog().revision(), operation);
-        long deadline = node.nowMillis() + DEADLINE_MILLIS;
-        Set<String> failed = new HashSet<>();
-        boolean heavy = operation instanceof Operation.EditRows && write.bytes() > Limits.LIGHT_BYTES;
+        return decide(write, node.nowMillis() + DEADLINE_MILLIS, new HashSet<>());
+    }
+
+    private Decided decide(Write write, long deadline, Set<String> failed) {
+        boolean heavy = isHeavy(write);
         while (true) {
-            String committer = choose(table, failed);
+            String committer = choose(write.table(), failed);
             Outcome outcome = heavy
                     ? HeavyCalls.callOrPassOn(node.members(), committer, write, DEADLINE_MILLIS)
                     : callOrPassOn(committer, write, deadline);
@@ -74,11 +97,21 @@ public final class Writes {
         try {
             return node.members().call(committer, write, DEADLINE_MILLIS);
         } catch (AlmanacException e) {
-            if (e.code() != ErrorCode.UNAVAILABLE || node.nowMillis() > deadline) {
+            if (!mayPassOn(e, deadline)) {
                 throw e;
             }
             return null;
         }
+    }
+
+    private boolean mayPassOn(Throwable failure, long deadline) {
+        return failure instanceof AlmanacException e
+                && e.code() == ErrorCode.UNAVAILABLE
+                && node.nowMillis() <= deadline;
+    }
+
+    private static boolean isHeavy(Write write) {
+        return write.operation() instanceof Operation.EditRows && write.bytes() > Limits.LIGHT_BYTES;
     }
 
     private String choose(TableName table, Set<String> failed) {

@@ -95,7 +95,7 @@ public final class Copies {
 
     public void start() {
         node.catalog().onChange(this::changed);
-node.catalog().followClosely();
+        node.catalog().followClosely();
         staged.start();
         node.calls().answer(Census.Ask.class, new Census(node, this)::answer);
         node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);

@@ -145,7 +145,9 @@ class CommitsTest {
     @Test
     void busyFeedIsReadInFewAnswers() {
         Scene.small(scene -> {
-            List<TableName> tables = IntStream.range(0, 100).mapToObj(index -> new TableName("acme", "t" + index)).toList();
+            List<TableName> tables = IntStream.range(0, 100)
+                    .mapToObj(index -> new TableName("acme", "t" + index))
+                    .toList();
             tables.forEach(table -> scene.send(scene.upload(table, "", file(1, "1"))));
             scene.outside.sleep(1000);
             List<Network.Message> sent = new ArrayList<>();
@@ -154,7 +156,10 @@ class CommitsTest {
                 var _ = scene.start(scene.edit(tables.get(edit % tables.size()), Edit.Op.PUT, "k0", "a=" + edit));
                 scene.outside.sleep(edit % 4 == 0 ? 1 : 0);
             }
-            List<String> readers = sent.stream().filter(starting("feed")).map(Network.Message::from).toList();
+            List<String> readers = sent.stream()
+                    .filter(starting("feed"))
+                    .map(Network.Message::from)
+                    .toList();
             assertThat(readers).filteredOn("build-2"::equals).hasSizeBetween(1, 20);
             assertThat(readers).filteredOn("serve-1"::equals).hasSizeBetween(30, 80);
         });

@@ -70,8 +70,7 @@ final class Editor {
         send(
                 "edit",
                 ask,
-                engine -> engine.tables()
-                        .edit(ask.table(), ask.caller, batch.edits())
+                engine -> Scene.edit(engine, ask.table(), ask.caller, batch.edits())
                         .version());
     }
 

@@ -27,9 +27,7 @@ class RevocationsTest {
             revoke(scene, token);
 
             Caller caller = new Caller(token.id(), "key");
-            assertRefused(
-                    ErrorCode.UNAUTHORIZED,
-                    () -> scene.call(engine -> engine.tables().edit(TABLE, caller, PATCH)));
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.call(engine -> Scene.edit(engine, TABLE, caller, PATCH)));
             assertRefused(
                     ErrorCode.UNAUTHORIZED,
                     () -> scene.call(engine -> engine.tables().drop(TABLE, caller)));
@@ -44,7 +42,7 @@ class RevocationsTest {
             Tokens.Issued token = issue(scene);
             Network.Hold swap = scene.network.holdRequests(starting("swap table/"));
             CompletableFuture<?> edit =
-                    scene.front.serve(engine -> engine.tables().edit(TABLE, new Caller(token.id(), "key"), PATCH));
+                    scene.front.serve(engine -> Scene.edit(engine, TABLE, new Caller(token.id(), "key"), PATCH));
             scene.cluster.within(1000, "the swap is sent", () -> swap.count() > 0);
             revoke(scene, token);
             swap.release();

@@ -10,6 +10,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
+import almanac.engine.Tables;
 import almanac.engine.catalog.Placement;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
@@ -153,7 +154,7 @@ final class Scene {
     CompletableFuture<Long> start(Ask ask) {
         return front.serve(engine -> switch (ask.intent) {
             case Batch batch ->
-                engine.tables().edit(ask.table(), ask.caller, batch.edits()).version();
+                edit(engine, ask.table(), ask.caller, batch.edits()).version();
             case Intent.Drop _ -> engine.tables().drop(ask.table(), ask.caller);
             case Intent.Create(Model shape) ->
                 engine.tables()
@@ -225,6 +226,10 @@ final class Scene {
             parts.commit(TABLE, new Caller("", "commit-" + id), id, 1);
             return parts.awaitResult(TABLE, id);
         });
+    }
+
+    static Tables.Edited edit(Engine engine, TableName table, Caller caller, List<Edit> edits) {
+        return engine.node().await(engine.tables().edit(table, caller, edits));
     }
 
     static UploadResult replace(Engine engine, Ask ask, Body body) {

@@ -1,9 +1,7 @@
 package almanac.server.http;
 
-import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
 import almanac.engine.Tables;
 import almanac.engine.commit.Edit;
 import almanac.server.config.Roster;
@@ -75,10 +73,8 @@ final class EditRoutes {
     }
 
     private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
-        TableName table = exchange.table();
-        Caller caller = exchange.caller();
-        return exchange.capacity
-                .run(() -> engine.tables().edit(table, caller, edits))
+        return engine.tables()
+                .edit(exchange.table(), exchange.caller(), edits)
                 .thenApplyAsync(this::reply, exchange::onLoop);
     }
 

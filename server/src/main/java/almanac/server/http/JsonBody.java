@@ -8,6 +8,7 @@ import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers a JSON body, within limits on its size and its pace. It is charged before it is read. */
 final class JsonBody {
@@ -25,7 +26,8 @@ final class JsonBody {
     private int bytes;
     private int bytesAtLastCheck;
     private long chargedBytes;
-    private long timer;
+    private @Nullable Long timer;
+    private boolean released;
 
     private JsonBody(Exchange exchange) {
         this.exchange = exchange;
@@ -75,7 +77,8 @@ final class JsonBody {
     }
 
     private CompletableFuture<JsonBody> start() {
-        timer = exchange.context.owner().setPeriodic(exchange.capacity.stallMillis(), _ -> checkProgress());
+        // Most bodies came with their head, and have been read by then. A timer would cost more than parsing them.
+        exchange.context.runOnContext(_ -> watchProgress());
         exchange.onReply(this::release);
         exchange.inviteBody();
         exchange.request
@@ -105,6 +108,12 @@ final class JsonBody {
         chunks.add(chunk);
     }
 
+    private void watchProgress() {
+        if (!whole.isDone() && !released) {
+            timer = exchange.context.owner().setPeriodic(exchange.capacity.stallMillis(), _ -> checkProgress());
+        }
+    }
+
     private void checkProgress() {
         if (bytes - bytesAtLastCheck < LEAST_PROGRESS_BYTES) {
             whole.completeExceptionally(StreamedBody.stalled(exchange));
@@ -113,7 +122,10 @@ final class JsonBody {
     }
 
     private void release() {
-        exchange.context.owner().cancelTimer(timer);
+        released = true;
+        if (timer != null) {
+            exchange.context.owner().cancelTimer(timer);
+        }
         chunks.clear();
     }
 
