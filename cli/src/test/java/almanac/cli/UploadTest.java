@@ -47,7 +47,7 @@ class UploadTest {
     @Test
     void aGzippedPipeInUtf16ArrivesWhole() throws Exception {
         Files.writeString(almanac.home().resolve("excel.csv"), FILE, StandardCharsets.UTF_16);
-        JsonNode result = almanac.ok("upload acme/piped - --part-size 1 --compress --json < <(gzip -1 < excel.csv)")
+        JsonNode result = almanac.ok("upload acme/piped - --part-size 1 --json < <(gzip -1 < excel.csv)")
                 .json();
         assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
         assertThat(almanac.ok("get acme/piped k0 k99999 --column note").out()).isEqualTo(NOTE + "\n" + NOTE + "\n");

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 /**
  * The bytes of a CSV file. Every retry reads them again from the start. If they change during a call, it fails with
  * {@code file_changed}, and never commits a part or a mixture. All but streams carry a checksum, which the cluster checks.
+ * Bytes that aren't compressed already are packed with zstd on their way, for as long as that is faster.
  */
 public final class Csv {
     private interface Origin {
@@ -76,12 +77,18 @@ public final class Csv {
         return new Csv(origin, encoding, sentBytes);
     }
 
-    Call applyTo(Call call) {
+    Call applyTo(Call call, Packing packing) {
         Content content;
         try {
             content = origin.forCall();
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
+        }
+        if (encoding.isEmpty() && (content.length() < 0 || content.length() > Content.PIECE_BYTES)) {
+            content.crc32c().ifPresent(crc -> call.header("Unencoded-Digest", digest(crc)));
+            return call.body("text/csv", new Payload(new PackedContent(content, packing, progress), sent -> {}))
+                    .header("Content-Encoding", "zstd")
+                    .lengthy();
         }
         content.crc32c().ifPresent(crc -> call.header("Content-Digest", digest(crc)));
         call.body("text/csv", new Payload(content, progress)).lengthy();

@@ -139,7 +139,7 @@ public final class Table {
 
     public UploadResult replace(Csv file, UploadOptions options) {
         return uploaded(
-                transport.json(file.applyTo(options.applyTo(Call.write("POST", path + "/replace"))), "version"));
+                transport.upload(options.applyTo(Call.write("POST", path + "/replace")), file, "version"));
     }
 
     /** Opens an upload in parts, and fixes its base. */

@@ -22,6 +22,7 @@ final class Transport {
     private final ClientOptions options;
     private final String token;
     private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
+    private final Packing packing = new Packing(System::nanoTime);
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -70,6 +71,17 @@ final class Transport {
     /** @param field one that Almanac's reply to this call always has */
     JsonNode json(Call call, String field) {
         return send(call.expecting(field)).json();
+    }
+
+    /** As {@link #json}, with the file as the call's body. */
+    JsonNode upload(Call call, Csv file, String field) {
+        Call whole = file.applyTo(call, packing);
+        packing.callBegan();
+        try {
+            return json(whole, field);
+        } finally {
+            packing.callEnded();
+        }
     }
 
     CompletableFuture<HttpResponse<Response>> attempt(Call call, HttpNode node) {

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -84,6 +85,17 @@ class ExactnessTest {
             assertThat(request.body()).isEqualTo("123456789");
             assertThat(request.headers().getFirst("Content-Digest")).isEqualTo("crc32c=:4waSgw==:");
         });
+    }
+
+    @Test
+    void fileThatMayBePackedCarriesTheChecksumOfItsPlainBytes() {
+        table.replace(Csv.of(FILE));
+        CRC32C crc = new CRC32C();
+        crc.update(FILE.getBytes(UTF_8));
+        byte[] sum = ByteBuffer.allocate(4).putInt((int) crc.getValue()).array();
+        assertThat(node.requests.get(0).body()).isEqualTo(FILE);
+        assertThat(node.requests.get(0).headers().getFirst("Unencoded-Digest"))
+                .isEqualTo("crc32c=:" + Base64.getEncoder().encodeToString(sum) + ":");
     }
 
     @Test

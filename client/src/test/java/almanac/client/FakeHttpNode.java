@@ -1,8 +1,10 @@
 package almanac.client;
 
+import com.github.luben.zstd.ZstdInputStream;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -71,7 +73,11 @@ final class FakeHttpNode implements AutoCloseable {
         if (frozen) {
             return;
         }
-        String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        byte[] bytes = exchange.getRequestBody().readAllBytes();
+        if ("zstd".equals(exchange.getRequestHeaders().getFirst("Content-Encoding"))) {
+            bytes = new ZstdInputStream(new ByteArrayInputStream(bytes)).readAllBytes();
+        }
+        String body = new String(bytes, StandardCharsets.UTF_8);
         Request request = new Request(
                 exchange.getRequestMethod(), exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body);
         if (request.target().equals("/health")) {

@@ -10,7 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.IntPredicate;
 
 /** Sends an upload's parts several at a time, while the next is being read. */
-record PartSender(Upload upload, Meter meter, int parallel, boolean compress) {
+record PartSender(Upload upload, Meter meter, int parallel) {
     /**
      * Returns how many parts the file has. If some fail, it throws the failure of the earliest.
      *
@@ -43,13 +43,10 @@ record PartSender(Upload upload, Meter meter, int parallel, boolean compress) {
     }
 
     private void send(Part part, boolean needed) {
-        if (!needed) {
-            meter.skip(part.rowBytes());
-        } else if (compress) {
-            upload.putPart(
-                    part.number(), meter.body(part.gzipped(), part.rowBytes()).gzipped());
-        } else {
+        if (needed) {
             upload.putPart(part.number(), meter.body(part.text(), part.rowBytes()));
+        } else {
+            meter.skip(part.rowBytes());
         }
     }
 }

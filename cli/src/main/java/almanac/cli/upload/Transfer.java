@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Takes one source to its outcome: in one request, or in parts. */
 final class Transfer {
-    record Pace(int partBytes, int parallel, boolean compress) {}
+    record Pace(int partBytes, int parallel) {}
 
     private final Table table;
     private final Source source;
@@ -77,7 +77,7 @@ final class Transfer {
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
                 int parts =
-                        new PartSender(upload, meter, pace.parallel(), pace.compress()).send(splitter, lines, needed);
+                        new PartSender(upload, meter, pace.parallel()).send(splitter, lines, needed);
                 source.requireUnchanged();
                 return parts;
             } catch (RefusedException refused) {

@@ -58,9 +58,6 @@ public final class UploadCommand extends TableCommand {
     @Option(names = "--parallel", paramLabel = "N", description = "Parts in flight at once. Default: ${DEFAULT-VALUE}.")
     int parallel = 6;
 
-    @Option(names = "--compress", description = "Gzip each part on its way, for a slow link.")
-    boolean compress;
-
     @Option(names = "--restart", description = "Begin afresh, rather than resume an interrupted upload.")
     boolean restart;
 
@@ -88,11 +85,11 @@ public final class UploadCommand extends TableCommand {
     }
 
     private UploadResult upload(Table table, Source source) throws IOException, InterruptedException {
-        Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel, compress);
+        Transfer.Pace pace = new Transfer.Pace(partMegabytes << 20, parallel);
         try (Progress progress = new Progress(quiet, () -> "Waiting for " + source.name())) {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
             // Only for a single request can the cluster tell whether a key comes back with the same content.
-            if (idempotencyKey.given().isPresent() || (source.sizeBytes() <= pace.partBytes() && !compress)) {
+            if (idempotencyKey.given().isPresent() || source.sizeBytes() <= pace.partBytes()) {
                 return inOneRequest(table, transfer);
             }
             Optional<String> identity = source.identity();

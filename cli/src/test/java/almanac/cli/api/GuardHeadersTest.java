@@ -3,10 +3,12 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,28 @@ class GuardHeadersTest extends ApiContract {
         gzipped.with("Content-Digest", crc32c(zipped))
                 .send("PUT", upload + "/parts/1", zipped)
                 .ok();
+    }
+
+    @Test
+    void zstdIsCheckedAndRetriedByWhatItUnzipsTo() throws IOException {
+        String part = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString() + "/parts/1";
+        byte[] file = manyRows(200_000).getBytes(UTF_8);
+        byte[] zipped = Zstd.compress(file);
+        byte[] other = Zstd.compress(PRICES.getBytes(UTF_8));
+        Http keyed = http.with("Idempotency-Key", "part");
+        Http guarded = keyed.with("Unencoded-Digest", crc32c(file));
+        Http zstd = guarded.with("Content-Encoding", "zstd");
+        zstd.send("PUT", part, other).fails(400, "digest_mismatch");
+        guarded.send("PUT", part, PRICES.getBytes(UTF_8)).fails(400, "digest_mismatch");
+        zstd.send("PUT", part, Arrays.copyOf(zipped, zipped.length - 1)).fails(400, "invalid_csv");
+        zstd.with("Content-Digest", crc32c(file)).send("PUT", part, zipped).fails(400, "digest_mismatch");
+        guarded.with("Content-Encoding", "gzip").send("PUT", part, gzip(file, 1)).fails(400, "unknown_option");
+
+        assertHas(zstd.send("PUT", part, zipped).ok(), "{'rows':200000}");
+        assertHas(zstd.send("PUT", part, Zstd.compress(file, -5)).ok(), "{'rows':200000}");
+        assertHas(guarded.send("PUT", part, file).ok(), "{'rows':200000}");
+        keyed.with("Content-Encoding", "zstd").send("PUT", part, other).fails(422, "idempotency_key_reused");
     }
 
     @Test

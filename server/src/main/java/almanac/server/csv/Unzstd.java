@@ -6,13 +6,14 @@ import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 
 /** Unzips zstd frames (RFC 8878). */
-final class Unzstd implements Unzipper {
+public final class Unzstd implements Unzipper {
     /** The 8 MiB that RFC 9659 allows in HTTP. The sender chooses the window, and the reader must hold it in memory. */
     private static final int WINDOW_BITS = 23;
 
     private final ZstdDecompressCtx zstd = new ZstdDecompressCtx().setLongMax(WINDOW_BITS);
     private ByteBuffer input = ByteBuffer.allocate(0);
     private boolean insideFrame;
+    private boolean mayHoldOutput;
 
     @Override
     public void feed(byte[] piece) {
@@ -21,18 +22,23 @@ final class Unzstd implements Unzipper {
 
     @Override
     public Slice poll() {
-        if (!input.hasRemaining() && !insideFrame) {
-            return Slice.EMPTY;
-        }
-        ByteBuffer output = ByteBuffer.allocate(Math.clamp(8L * input.capacity(), 1 << 10, OUTPUT_BYTES));
-        do {
+        ByteBuffer output = fill(Math.clamp(8L * input.capacity(), 1 << 10, OUTPUT_BYTES));
+        return new Slice(output.array(), 0, output.position());
+    }
+
+    /** A buffer with up to so many unzipped bytes before its position. With none, more input is needed. */
+    public ByteBuffer fill(int mostBytes) {
+        ByteBuffer output = ByteBuffer.allocate(input.hasRemaining() || mayHoldOutput ? mostBytes : 0);
+        while (output.hasRemaining() && (input.hasRemaining() || mayHoldOutput)) {
+            int before = output.position();
             insideFrame = !decompress(output);
-        } while (output.position() == 0 && input.hasRemaining());
+            mayHoldOutput = insideFrame && output.position() > before;
+        }
         if (output.position() == 0) {
             // Or it would keep the whole piece alive while the sender stalls.
             input = ByteBuffer.allocate(0);
         }
-        return new Slice(output.array(), 0, output.position());
+        return output;
     }
 
     @Override

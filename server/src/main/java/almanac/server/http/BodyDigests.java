@@ -16,15 +16,22 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** What a request's headers say that its body hashes to, as it was sent: before any unzipping. Immutable. */
+/** What a request's headers say that its body hashes to. Immutable. */
 final class BodyDigests {
     private static final String CONTENT_MD5 = "Content-MD5";
 
     /** RFC 9530's two, which are the same for a whole body, and the two older ones. */
-    static final List<String> HEADERS = List.of("Content-Digest", "Repr-Digest", "Digest", CONTENT_MD5);
+    static final List<String> AS_SENT = List.of("Content-Digest", "Repr-Digest", "Digest", CONTENT_MD5);
+
+    /** For a sender that zips as it goes, and so knows only the digest of the file. */
+    static final String UNENCODED = "Unencoded-Digest";
+
+    static final List<String> HEADERS =
+            Stream.concat(AS_SENT.stream(), Stream.of(UNENCODED)).toList();
 
     private static final BodyDigests NONE = new BodyDigests(Map.of());
 
@@ -72,10 +79,15 @@ final class BodyDigests {
         this.declared = declared;
     }
 
-    /** Refuses a digest that can't be checked, since that would be a guard which is silently off. */
+    /** For a body that isn't zipped. */
     static BodyDigests of(MultiMap headers) {
+        return of(headers, HEADERS);
+    }
+
+    /** Refuses a digest that can't be checked, since that would be a guard which is silently off. */
+    static BodyDigests of(MultiMap headers, List<String> names) {
         Map<Algorithm, byte[]> declared = new EnumMap<>(Algorithm.class);
-        for (String header : HEADERS) {
+        for (String header : names) {
             if (headers.contains(header)) {
                 String value = String.join(",", headers.getAll(header));
                 read(header, header.equals(CONTENT_MD5) ? "md5=" + value : value, declared);

@@ -9,10 +9,12 @@ import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.RowParser.Dialect;
 import io.netty.handler.codec.http.HttpUtil;
+import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What a request's headers and options say about the file in its body. */
@@ -30,16 +32,34 @@ public final class CsvRequest {
     }
 
     /** A form's boundary lines would otherwise be read as the file's header and rows. */
-    static Body body(Exchange exchange) {
+    static Body body(Exchange exchange, int part) {
         if (header(exchange, HttpHeaders.CONTENT_TYPE).startsWith("multipart/")) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
         }
-        return exchange.file();
+        MultiMap headers = exchange.request.headers();
+        Encoding.Compression compression = compression(exchange);
+        if (compression == Encoding.Compression.GZIP && headers.contains(BodyDigests.UNENCODED)) {
+            throw ErrorCode.UNKNOWN_OPTION.because(
+                    BodyDigests.UNENCODED + " can't be checked under gzip. Use Content-Digest, or zstd.");
+        }
+        Executor workers = exchange.capacity.workers();
+        if (compression != Encoding.Compression.ZSTD) {
+            BodyDigests digests = BodyDigests.of(headers);
+            return CheckedBody.of(new StreamedBody(exchange), digests, workers);
+        }
+        BodyDigests asSent = BodyDigests.of(headers, BodyDigests.AS_SENT);
+        BodyDigests ofFile = BodyDigests.of(headers, List.of(BodyDigests.UNENCODED));
+        UnzippedBody file =
+                new UnzippedBody(CheckedBody.of(new StreamedBody(exchange), asSent, workers), part, workers);
+        exchange.onReply(() -> workers.execute(file::close));
+        return CheckedBody.of(file, ofFile, workers);
     }
 
+    /** Of the {@link #body}, from which zstd is gone. */
     static Encoding encoding(Exchange exchange) {
-        return new Encoding(compression(exchange), charset(exchange));
+        Encoding.Compression sent = compression(exchange);
+        return new Encoding(sent == Encoding.Compression.ZSTD ? Encoding.Compression.NONE : sent, charset(exchange));
     }
 
     static Encoding.Compression compression(Exchange exchange) {

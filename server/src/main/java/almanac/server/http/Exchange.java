@@ -9,7 +9,6 @@ import almanac.engine.Page;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.admit.Charge;
-import almanac.engine.port.Body;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -199,12 +198,6 @@ final class Exchange {
         return capacity.compute(() -> handler.apply(StrictJson.parse(bytes)));
     }
 
-    /** The body of an upload or a part. */
-    Body file() {
-        BodyDigests digests = BodyDigests.of(request.headers());
-        return CheckedBody.of(new StreamedBody(this), digests, capacity.workers());
-    }
-
     /** Reads a body that is a JSON object, whose fields are among {@code known}. */
     CompletableFuture<Reply> withFields(List<String> known, Function<Fields, CompletableFuture<Reply>> handler) {
         return withJson(
@@ -240,9 +233,13 @@ final class Exchange {
         }
     }
 
-    /** Sets what frees the body's resources when the reply is sent. */
+    /** Adds to what frees the body's resources when the reply is sent. */
     void onReply(Runnable action) {
-        cleanUp = action;
+        Runnable earlier = cleanUp;
+        cleanUp = () -> {
+            earlier.run();
+            action.run();
+        };
     }
 
     /** Sets the headers that every reply has. */

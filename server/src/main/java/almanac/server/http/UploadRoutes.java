@@ -85,7 +85,7 @@ final class UploadRoutes {
         Caller caller = exchange.caller();
         UploadOptions options = options(exchange.options());
         Encoding encoding = CsvRequest.encoding(exchange);
-        Body body = CsvRequest.body(exchange);
+        Body body = CsvRequest.body(exchange, 1);
         return result(exchange, () -> {
             engine.tenants().require(table.tenant());
             return builder().uploads().replace(table, caller, options, body, encoding);
@@ -110,7 +110,7 @@ final class UploadRoutes {
         long upload = id(exchange);
         int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
         Encoding encoding = CsvRequest.encoding(exchange);
-        Body body = CsvRequest.body(exchange);
+        Body body = CsvRequest.body(exchange, part);
         return exchange.run(
                 () -> builder().parts().putPart(table, caller, upload, part, body, encoding),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));

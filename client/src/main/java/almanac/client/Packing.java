@@ -1,0 +1,102 @@
+package almanac.client;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides, piece by piece, whether a client's files are packed on their way. It counts the file bytes that all its calls
+ * get through, keeps to the way that was faster, and tries the other ever more seldom. Thread-safe.
+ */
+final class Packing {
+    private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final int LEAST_WINDOW_PIECES = 4;
+    private static final int STAY_GROWTH = 4;
+    private static final int LONGEST_STAY_WINDOWS = 128;
+
+    /** Packing costs both ends processor time, so it must win by more than noise. */
+    private static final double MARGIN = 1.15;
+
+    /** About what one thread unpacks. A link that is this fast is not worth a trial. */
+    private static final double FAST_BYTES_PER_NANO = 0.6;
+
+    private enum Phase {
+        STAYING,
+        /** The buffers on the way still hold the other kind of piece, which would falsify the count. */
+        SETTLING,
+        TRYING
+    }
+
+    private final LongSupplier nanoClock;
+    private Phase phase = Phase.STAYING;
+    private boolean packs;
+    private int stayWindows = 1;
+    private int windowsLeft = 1;
+    private double rateToBeat;
+    private int calls;
+    private long countedAtNanos;
+    private long bytes;
+    private long nanos;
+    private long windowNanos;
+    private int windowPieces;
+
+    Packing(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    synchronized boolean packs() {
+        return packs;
+    }
+
+    /** Time counts only between a call's beginning and its end. */
+    synchronized void callBegan() {
+        countTime();
+        calls++;
+    }
+
+    synchronized void callEnded() {
+        countTime();
+        calls--;
+    }
+
+    /** Notes that a connection has taken so much more of a file. */
+    synchronized void sent(int fileBytes) {
+        countTime();
+        bytes += fileBytes;
+        if (++windowPieces >= LEAST_WINDOW_PIECES && windowNanos >= WINDOW_NANOS) {
+            windowPieces = 0;
+            windowNanos = 0;
+            if (--windowsLeft == 0) {
+                endPhase((double) bytes / nanos);
+                bytes = 0;
+                nanos = 0;
+            }
+        }
+    }
+
+    private void countTime() {
+        long now = nanoClock.getAsLong();
+        long passed = calls == 0 ? 0 : now - countedAtNanos;
+        countedAtNanos = now;
+        nanos += passed;
+        windowNanos += passed;
+    }
+
+    private void endPhase(double rate) {
+        windowsLeft = 1;
+        if (phase == Phase.SETTLING) {
+            phase = Phase.TRYING;
+        } else if (phase == Phase.TRYING) {
+            boolean won = packs ? rate > MARGIN * rateToBeat : MARGIN * rate > rateToBeat;
+            packs = won == packs;
+            stayWindows = won ? STAY_GROWTH : Math.min(STAY_GROWTH * stayWindows, LONGEST_STAY_WINDOWS);
+            windowsLeft = stayWindows;
+            phase = Phase.STAYING;
+        } else if (packs || rate < FAST_BYTES_PER_NANO) {
+            rateToBeat = rate;
+            packs = !packs;
+            phase = Phase.SETTLING;
+        } else {
+            windowsLeft = STAY_GROWTH;
+        }
+    }
+}

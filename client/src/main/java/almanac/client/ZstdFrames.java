@@ -1,0 +1,69 @@
+package almanac.client;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Makes a zstd frame (RFC 8878) of a piece. Frames of both kinds may follow each other in one body. */
+final class ZstdFrames {
+    static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    private static final int LEVEL = 1;
+    private static final int MAGIC = 0xFD2FB528;
+    private static final int BLOCK_BYTES = 128 << 10;
+    private static final int BLOCK_HEADER_BYTES = 3;
+
+    /** No optional field, and a window of one block. */
+    private static final byte[] STORED_HEADER = {0, 7 << 3};
+
+    private static final ThreadPoolExecutor PACKERS =
+            new ThreadPoolExecutor(THREADS, THREADS, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), work -> {
+                Thread thread = new Thread(work, "almanac-packer");
+                thread.setDaemon(true);
+                return thread;
+            });
+
+    static {
+        PACKERS.allowCoreThreadTimeOut(true);
+    }
+
+    private ZstdFrames() {}
+
+    /** Holds the bytes as they are. The library has no level that only copies. */
+    static ByteBuffer stored(ByteBuffer piece) {
+        int headerBytes =
+                Integer.BYTES + STORED_HEADER.length + (piece.remaining() / BLOCK_BYTES + 1) * BLOCK_HEADER_BYTES;
+        ByteBuffer frame = ByteBuffer.allocate(headerBytes + piece.remaining()).order(ByteOrder.LITTLE_ENDIAN);
+        frame.putInt(MAGIC).put(STORED_HEADER);
+        for (int at = piece.position(), length; at < piece.limit(); at += length) {
+            length = Math.min(BLOCK_BYTES, piece.limit() - at);
+            int header = length << 3 | (at + length == piece.limit() ? 1 : 0);
+            frame.putShort((short) header).put((byte) (header >>> Short.SIZE)).put(piece.slice(at, length));
+        }
+        return frame.flip();
+    }
+
+    static CompletableFuture<ByteBuffer> packed(ByteBuffer piece) {
+        return CompletableFuture.supplyAsync(() -> pack(piece), PACKERS);
+    }
+
+    private static ByteBuffer pack(ByteBuffer piece) {
+        int length = piece.remaining();
+        ByteBuffer source =
+                piece.hasArray() ? piece : ByteBuffer.allocate(length).put(piece.duplicate()).flip();
+        try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true)) {
+            byte[] frame = new byte[(int) Zstd.compressBound(length)];
+            int from = source.arrayOffset() + source.position();
+            return ByteBuffer.wrap(
+                    frame, 0, zstd.compressByteArray(frame, 0, frame.length, source.array(), from, length));
+        } catch (LinkageError noNativeLibrary) {
+            // Such a client never finds packing faster.
+            return stored(piece);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package almanac.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Links and packers are modelled by their rates in MB/s, on a clock that the test moves. */
+class PackingTest {
+    private static final double RATIO = 0.4;
+
+    private long nowNanos;
+    private final Packing packing = new Packing(() -> nowNanos);
+
+    @Test
+    void slowLinkCarriesPackedPieces() {
+        assertThat(packedShare(100, 1500, 4000)).isGreaterThan(0.97);
+        assertThat(packedShare(1, 1500, 200)).isGreaterThan(0.97);
+    }
+
+    @Test
+    void fastLinkIsNeverTried() {
+        assertThat(packedShare(2000, 1500, 4000)).isZero();
+    }
+
+    @Test
+    void packerThatIsSlowerThanTheLinkIsSeldomUsed() {
+        assertThat(packedShare(400, 200, 4000)).isLessThan(0.1);
+    }
+
+    @Test
+    void choiceFollowsALinkThatChanges() {
+        packedShare(100, 1000, 4000);
+        packedShare(2000, 1000, 30_000);
+        assertThat(packedShare(2000, 1000, 1000)).isZero();
+        assertThat(packedShare(100, 1000, 4000)).isGreaterThan(0.9);
+    }
+
+    @Test
+    void timeBetweenCallsIsNoSignOfASlowLink() {
+        for (int call = 0; call < 100; call++) {
+            assertThat(packedShare(2000, 1500, 32)).isZero();
+            nowNanos += 1_000_000_000;
+        }
+    }
+
+    @Test
+    void framesOfBothKindsUnpackToTheContent() throws IOException {
+        byte[] file = new byte[(20 << 20) + 1];
+        Random random = new Random(1);
+        for (int at = 0; at < file.length; at++) {
+            file[at] = (byte) random.nextInt(4);
+        }
+        ByteBuffer direct = ByteBuffer.allocateDirect(10 << 20).put(file, 0, 10 << 20).flip();
+        Content plain = new MemoryContent(List.of(direct, ByteBuffer.wrap(file).position(10 << 20)));
+        List<Long> positions = new ArrayList<>();
+        Content.Reading frames = new PackedContent(plain, packing, positions::add).open();
+        ByteArrayOutputStream sent = new ByteArrayOutputStream();
+        packing.callBegan();
+        for (ByteBuffer frame; (frame = frames.next()) != null; nowNanos += 100L * frame.remaining()) {
+            sent.write(frame.array(), frame.position(), frame.remaining());
+        }
+        assertThat(sent.size()).isBetween(file.length / 3, file.length * 2 / 3);
+        assertThat(positions).isSorted().endsWith((long) file.length);
+        assertThat(new ZstdInputStream(new ByteArrayInputStream(sent.toByteArray())).readAllBytes())
+                .isEqualTo(file);
+    }
+
+    /** Makes one call. */
+    private double packedShare(double linkRate, double packerRate, int megabytes) {
+        int pieces = 4 * megabytes;
+        int packed = 0;
+        packing.callBegan();
+        for (int piece = 0; piece < pieces; piece++) {
+            boolean packs = packing.packs();
+            packed += packs ? 1 : 0;
+            nowNanos += (long) (250_000_000 / (packs ? Math.min(packerRate, linkRate / RATIO) : linkRate));
+            packing.sent(250_000);
+        }
+        packing.callEnded();
+        return (double) packed / pieces;
+    }
+}

@@ -1,0 +1,98 @@
+package almanac.server.http;
+
+import almanac.engine.Limits;
+import almanac.engine.port.Body;
+import almanac.server.csv.CsvFault;
+import almanac.server.csv.Unzstd;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a zstd body unzips to. The engine sees only that, so a retry may be zipped differently, or not at all. The next
+ * piece is unzipped on a worker while the reader has this one.
+ */
+final class UnzippedBody implements Body, AutoCloseable {
+    private static final int MOST_PIECE_BYTES = (2 << 20) - 64;
+    private static final int USUAL_RATIO = 4;
+
+    private final Body zipped;
+    private final int part;
+    private final Executor workers;
+    private final Unzstd zstd = new Unzstd();
+    private volatile @Nullable CompletableFuture<byte[]> ahead;
+    private int pieceBytes;
+    private long bytes;
+    private boolean closed;
+
+    UnzippedBody(Body zipped, int part, Executor workers) {
+        this.zipped = zipped;
+        this.part = part;
+        this.workers = workers;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        CompletableFuture<byte[]> started = ahead;
+        return (started == null ? unzipMore() : started).thenApply(piece -> {
+            if (piece.length > 0) {
+                ahead = unzipMore();
+            }
+            return piece;
+        });
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        zstd.close();
+    }
+
+    private CompletableFuture<byte[]> unzipMore() {
+        CompletableFuture<byte[]> piece = new CompletableFuture<>();
+        continueInto(piece, null);
+        return piece;
+    }
+
+    /** Any number of inputs may unzip to nothing, so this builds no chain of futures. */
+    private void continueInto(CompletableFuture<byte[]> piece, byte @Nullable [] input) {
+        workers.execute(() -> {
+            try {
+                byte[] output = unzip(input);
+                if (output.length > 0 || (input != null && input.length == 0)) {
+                    piece.complete(output);
+                    return;
+                }
+                zipped.next().whenComplete((more, failure) -> {
+                    if (failure == null) {
+                        continueInto(piece, more);
+                    } else {
+                        piece.completeExceptionally(failure);
+                    }
+                });
+            } catch (RuntimeException | Error e) {
+                piece.completeExceptionally(e instanceof CsvFault fault ? fault.locate(part, 1) : e);
+            }
+        });
+    }
+
+    private synchronized byte[] unzip(byte @Nullable [] input) {
+        if (closed) {
+            throw StreamedBody.cut();
+        }
+        if (input != null && input.length == 0) {
+            zstd.end();
+            return input;
+        }
+        if (input != null) {
+            zstd.feed(input);
+            pieceBytes = Math.clamp((long) USUAL_RATIO * input.length, 64 << 10, MOST_PIECE_BYTES);
+        }
+        ByteBuffer output = zstd.fill(pieceBytes);
+        bytes += output.position();
+        Limits.checkUpload(/* rows= */ 0, bytes);
+        return output.hasRemaining() ? Arrays.copyOf(output.array(), output.position()) : output.array();
+    }
+}
