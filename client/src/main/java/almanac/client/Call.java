@@ -141,6 +141,15 @@ final class Call {
         return body instanceof Payload file ? file : null;
     }
 
+    /** One more connection's share of this call's file, which goes to {@code T/replace}. */
+    Call strand(String braid, Payload records) {
+        // A query has its slashes escaped.
+        String table = target.substring(0, target.lastIndexOf("/"));
+        return new Call("PUT", table + "/braids/" + braid)
+                .body("application/octet-stream", records)
+                .expecting("braid");
+    }
+
     boolean isLengthy() {
         return lengthy;
     }

@@ -77,22 +77,25 @@ public final class Csv {
         return new Csv(origin, encoding, sentBytes);
     }
 
-    Call applyTo(Call call, Packing packing) {
+    /** @param mayBraid false where the caller has its own way to use several connections */
+    Call applyTo(Call call, Packing packing, boolean mayBraid) {
         Content content;
         try {
             content = origin.forCall();
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
         }
-        if (encoding.isEmpty() && (content.length() < 0 || content.length() > Content.PIECE_BYTES)) {
-            content.crc32c().ifPresent(crc -> call.header("Unencoded-Digest", digest(crc)));
-            return call.body("text/csv", new Payload(new PackedContent(content, packing, progress), sent -> {}))
-                    .header("Content-Encoding", "zstd")
-                    .lengthy();
+        boolean packs = encoding.isEmpty() && (content.length() < 0 || content.length() > Content.PIECE_BYTES);
+        content.crc32c().ifPresent(crc -> call.header(packs ? "Unencoded-Digest" : "Content-Digest", digest(crc)));
+        if (packs || !encoding.isEmpty()) {
+            call.header("Content-Encoding", packs ? "zstd" : encoding);
         }
-        content.crc32c().ifPresent(crc -> call.header("Content-Digest", digest(crc)));
-        call.body("text/csv", new Payload(content, progress)).lengthy();
-        return encoding.isEmpty() ? call : call.header("Content-Encoding", encoding);
+        Content sent = packs ? new PackedContent(content, packing, progress) : content;
+        LongConsumer ofSent = packs ? position -> {} : progress;
+        Payload payload = mayBraid && content.length() >= Braid.LEAST_BYTES
+                ? new Payload(new Braid(sent, ofSent), position -> {})
+                : new Payload(sent, ofSent);
+        return call.body("text/csv", payload).lengthy();
     }
 
     /** As RFC 9530 writes it. */

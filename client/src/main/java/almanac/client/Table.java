@@ -139,7 +139,7 @@ public final class Table {
 
     public UploadResult replace(Csv file, UploadOptions options) {
         return uploaded(
-                transport.upload(options.applyTo(Call.write("POST", path + "/replace")), file, "version"));
+                transport.upload(options.applyTo(Call.write("POST", path + "/replace")), file, /* mayBraid= */ true, "version"));
     }
 
     /** Opens an upload in parts, and fixes its base. */

@@ -26,7 +26,7 @@ public final class Upload {
 
     /** Returns once the part is durable. Numbers count from 1, and each part is a whole CSV file with its header. */
     public JsonNode putPart(int number, Csv part) {
-        return transport.upload(Call.write("PUT", path + "/parts/" + number), part, "part");
+        return transport.upload(Call.write("PUT", path + "/parts/" + number), part, /* mayBraid= */ false, "part");
     }
 
     /** Commits parts 1 to {@code parts}, and returns when the upload has ended. */

@@ -32,7 +32,7 @@ public final class CsvRequest {
     }
 
     /** A form's boundary lines would otherwise be read as the file's header and rows. */
-    static Body body(Exchange exchange, int part) {
+    static Body body(Exchange exchange, Braids braids, int part) {
         if (header(exchange, HttpHeaders.CONTENT_TYPE).startsWith("multipart/")) {
             throw ErrorCode.INVALID_REQUEST.because(
                     "The body is a form. Send the CSV itself, as with curl --data-binary @file.csv.");
@@ -46,12 +46,12 @@ public final class CsvRequest {
         Executor workers = exchange.capacity.workers();
         if (compression != Encoding.Compression.ZSTD) {
             BodyDigests digests = BodyDigests.of(headers);
-            return CheckedBody.of(new StreamedBody(exchange), digests, workers);
+            return CheckedBody.of(braids.bodyOf(exchange), digests, workers);
         }
         BodyDigests asSent = BodyDigests.of(headers, BodyDigests.AS_SENT);
         BodyDigests ofFile = BodyDigests.of(headers, List.of(BodyDigests.UNENCODED));
         UnzippedBody file =
-                new UnzippedBody(CheckedBody.of(new StreamedBody(exchange), asSent, workers), part, workers);
+                new UnzippedBody(CheckedBody.of(braids.bodyOf(exchange), asSent, workers), part, workers);
         exchange.onReply(() -> workers.execute(file::close));
         return CheckedBody.of(file, ofFile, workers);
     }

@@ -31,7 +31,7 @@ final class Relay {
     private static final int CHECKS_UNTIL_DEAD = 6;
 
     private static final List<String> REQUEST_HEADERS =
-            List.of("Authorization", "Idempotency-Key", "Content-Length", "Content-Type", "Content-Encoding", "Expect");
+            List.of("Authorization", "Idempotency-Key", "Content-Length", "Content-Type", "Content-Encoding", "Expect", Braids.HEADER);
     private static final List<String> REPLY_HEADERS =
             List.of("Content-Length", "Content-Disposition", "Almanac-Version", "Retry-After", "WWW-Authenticate");
 

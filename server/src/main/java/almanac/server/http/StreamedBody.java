@@ -26,6 +26,7 @@ final class StreamedBody implements Body {
     private static final long GATHER_MILLIS = 250;
 
     private final Exchange exchange;
+    private final int mostPieceBytes;
     private final Deque<CompletableFuture<byte[]>> ready = new ArrayDeque<>();
     private final long timer;
     private final @Nullable CompletableFuture<Body> whole;
@@ -38,9 +39,14 @@ final class StreamedBody implements Body {
     private @Nullable CompletableFuture<byte[]> reader;
     private long waitedMillis;
 
-    /** Nothing is invited until the engine first asks for a piece: by then the upload's base is recorded. */
     StreamedBody(Exchange exchange) {
+        this(exchange, MAX_PIECE_BYTES);
+    }
+
+    /** Nothing is invited until the engine first asks for a piece: by then the upload's base is recorded. */
+    StreamedBody(Exchange exchange, int mostPieceBytes) {
         this.exchange = exchange;
+        this.mostPieceBytes = mostPieceBytes;
         long bytesToCome = exchange.contentLength();
         Limits.checkUpload(/* rows= */ 0, bytesToCome);
         timer = exchange.context.owner().setPeriodic(GATHER_MILLIS, _ -> tick());
@@ -52,6 +58,11 @@ final class StreamedBody implements Body {
                 .endHandler(_ -> end());
         boolean comesUnasked = bytesToCome > 0 && bytesToCome <= FIRST_PIECE_BYTES && !exchange.awaitsInvitation();
         whole = comesUnasked ? new CompletableFuture<>() : null;
+    }
+
+    /** With the piece that its reader has. */
+    static long mostHeldBytes(int mostPieceBytes) {
+        return (PIECES_AHEAD + 1L) * mostPieceBytes;
     }
 
     static AlmanacException cut() {
@@ -98,7 +109,7 @@ final class StreamedBody implements Body {
         ByteBuf chunk = lent == null ? ((BufferInternal) received).unwrap() : lent.redeem(received);
         if (piece.bytes() + chunk.readableBytes() > pieceBytes) {
             takeWhatThereIs();
-            pieceBytes = Math.min(4 * pieceBytes, MAX_PIECE_BYTES);
+            pieceBytes = Math.min(4 * pieceBytes, mostPieceBytes);
             lent = lent == null ? new LentChunks(exchange.request) : lent;
         }
         piece.add(chunk);

@@ -55,6 +55,7 @@ final class UploadRoutes {
     };
 
     private final Engine engine;
+    private final Braids braids = new Braids();
 
     UploadRoutes(Engine engine) {
         this.engine = engine;
@@ -67,6 +68,7 @@ final class UploadRoutes {
                         Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
                                 .taking(OPTIONS),
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart),
+                        Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.WRITE, braids::addStrand),
                         Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.WRITE, this::commit)
                                 .taking("wait"),
                         Route.of(HttpMethod.GET, UPLOAD, Route.Guard.READ, this::status),
@@ -85,7 +87,7 @@ final class UploadRoutes {
         Caller caller = exchange.caller();
         UploadOptions options = options(exchange.options());
         Encoding encoding = CsvRequest.encoding(exchange);
-        Body body = CsvRequest.body(exchange, 1);
+        Body body = CsvRequest.body(exchange, braids, 1);
         return result(exchange, () -> {
             engine.tenants().require(table.tenant());
             return builder().uploads().replace(table, caller, options, body, encoding);
@@ -110,7 +112,7 @@ final class UploadRoutes {
         long upload = id(exchange);
         int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
         Encoding encoding = CsvRequest.encoding(exchange);
-        Body body = CsvRequest.body(exchange, part);
+        Body body = CsvRequest.body(exchange, braids, part);
         return exchange.run(
                 () -> builder().parts().putPart(table, caller, upload, part, body, encoding),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
