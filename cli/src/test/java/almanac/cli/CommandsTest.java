@@ -183,7 +183,7 @@ class CommandsTest {
                             .expect(Exit.DENIED)
                             .err())
                     .contains("ALMANAC_TOKEN");
-            assertThat(other.isShut()).as("it was sent something").isFalse();
+            assertThat(other.wasUsed()).as("it was sent something").isFalse();
         }
     }
 

@@ -110,8 +110,9 @@ class UploadTest {
             String upload = interrupt(valve, "acme/resumed resumed.csv");
             almanac.ok("put acme/resumed k5 note=meanwhile");
 
-            valve.allow(FILE.length() - (3 << 20));
+            valve.open();
             JsonNode result = almanac.ok(upload).json();
+            assertThat(valve.parts()).contains(5).doesNotContain(1, 2, 3, 4);
             assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
             assertThat(result.required("rebased_edits").asLong()).isEqualTo(1);
             assertThat(almanac.ok("get acme/resumed k5 k6 --column note").out()).isEqualTo("meanwhile\n" + NOTE + "\n");
@@ -124,7 +125,7 @@ class UploadTest {
         Table table = cluster.client().table("acme/stale");
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
             String upload = interrupt(valve, "acme/stale stale.csv");
-            valve.allow(Long.MAX_VALUE);
+            valve.open();
             // With its bookmark put back, a run that ended is as one that was killed after its commit.
             Map<Path, String> bookmarks = new HashMap<>();
             try (Stream<Path> files = Files.list(almanac.home().resolve("state/almanac/uploads-1"))) {
@@ -157,7 +158,7 @@ class UploadTest {
             FileTime modified = Files.getLastModifiedTime(file);
             Files.setLastModifiedTime(Files.writeString(file, FILE.replace("\nk1,", "\nK1,")), modified);
 
-            valve.allow(Long.MAX_VALUE);
+            valve.open();
             almanac.ok(upload);
             almanac.ok("get acme/changed K1");
         }
@@ -181,7 +182,7 @@ class UploadTest {
     private String interrupt(Valve valve, String tableAndFile) throws Exception {
         String command = "upload " + tableAndFile
                 + " --part-size 1 --parallel 1 --json --token-file data/admin.token --url " + valve.url();
-        valve.allow(5 << 20);
+        valve.shutAtPart(5);
         Running first = almanac.start(command);
         Installation.await(
                 "the upload is cut off",

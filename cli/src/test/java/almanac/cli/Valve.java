@@ -1,17 +1,26 @@
 package almanac.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** A proxy to one node that passes on only so many of the clients' bytes, and swallows the rest. */
+/** A proxy to one node that notes the parts that pass, and can swallow one halfway. */
 final class Valve implements AutoCloseable {
+    private static final Pattern PART = Pattern.compile("PUT \\S+/parts/(\\d+) ");
+
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-    private final AtomicLong allowanceBytes = new AtomicLong();
+    private final Set<Integer> parts = ConcurrentHashMap.newKeySet();
+    private volatile int swallowedPart;
+    private volatile boolean used;
 
     Valve(URI node) throws IOException {
         Thread.startVirtualThread(() -> {
@@ -19,8 +28,8 @@ final class Valve implements AutoCloseable {
                 while (true) {
                     Socket client = listener.accept();
                     Socket server = new Socket(node.getHost(), node.getPort());
-                    Thread.startVirtualThread(() -> pump(client, server, allowanceBytes));
-                    Thread.startVirtualThread(() -> pump(server, client, new AtomicLong(Long.MAX_VALUE)));
+                    Thread.startVirtualThread(() -> pump(client, server));
+                    Thread.startVirtualThread(() -> pump(server, client));
                 }
             } catch (IOException closed) {
                 // The test is over.
@@ -32,24 +41,43 @@ final class Valve implements AutoCloseable {
         return "http://127.0.0.1:" + listener.getLocalPort();
     }
 
-    void allow(long bytes) {
-        allowanceBytes.set(bytes);
+    void shutAtPart(int part) {
+        parts.clear();
+        swallowedPart = part;
+    }
+
+    void open() {
+        shutAtPart(0);
+    }
+
+    boolean wasUsed() {
+        return used;
     }
 
     boolean isShut() {
-        return allowanceBytes.get() < 0;
+        return parts.contains(swallowedPart);
     }
 
-    private static void pump(Socket from, Socket to, AtomicLong allowanceBytes) {
+    /** Since it was last shut or opened. */
+    Set<Integer> parts() {
+        return parts;
+    }
+
+    private void pump(Socket from, Socket to) {
         try (from;
                 to) {
             InputStream input = from.getInputStream();
             byte[] buffer = new byte[64 << 10];
             boolean cut = false;
             for (int length; (length = input.read(buffer)) > 0; ) {
-                cut = cut || allowanceBytes.addAndGet(-length) < 0;
+                used = true;
+                Matcher part = PART.matcher(new String(buffer, 0, length, ISO_8859_1));
+                if (part.find()) {
+                    parts.add(Integer.parseInt(part.group(1)));
+                }
                 if (!cut) {
-                    to.getOutputStream().write(buffer, 0, length);
+                    cut = isShut();
+                    to.getOutputStream().write(buffer, 0, cut ? Math.min(length, 1000) : length);
                 }
             }
         } catch (IOException closed) {

@@ -138,8 +138,8 @@ public final class Table {
     }
 
     public UploadResult replace(Csv file, UploadOptions options) {
-        return uploaded(
-                transport.upload(options.applyTo(Call.write("POST", path + "/replace")), file, /* mayBraid= */ true, "version"));
+        return uploaded(transport.upload(
+                options.applyTo(Call.write("POST", path + "/replace")), file, /* mayBraid= */ true, "version"));
     }
 
     /** Opens an upload in parts, and fixes its base. */

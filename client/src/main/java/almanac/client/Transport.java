@@ -101,7 +101,8 @@ final class Transport {
         Braid.Attempt attempt = braid.begin((id, records) -> {
             CompletableFuture<HttpResponse<Response>> strand = request(call.strand(id, records), node);
             outcome.whenComplete((reply, failure) -> strand.cancel(true));
-            return strand.handle((reply, failure) -> reply != null && reply.body().isSuccess());
+            return strand.handle(
+                    (reply, failure) -> reply != null && reply.body().isSuccess());
         });
         CompletableFuture<HttpResponse<Response>> first = request(call.header(Braid.HEADER, attempt.id), node);
         first.whenComplete((reply, failure) -> {

@@ -54,8 +54,9 @@ final class ZstdFrames {
 
     private static ByteBuffer pack(ByteBuffer piece) {
         int length = piece.remaining();
-        ByteBuffer source =
-                piece.hasArray() ? piece : ByteBuffer.allocate(length).put(piece.duplicate()).flip();
+        ByteBuffer source = piece.hasArray()
+                ? piece
+                : ByteBuffer.allocate(length).put(piece.duplicate()).flip();
         try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true)) {
             byte[] frame = new byte[(int) Zstd.compressBound(length)];
             int from = source.arrayOffset() + source.position();

@@ -58,14 +58,15 @@ class PackingTest {
         for (int at = 0; at < file.length; at++) {
             file[at] = (byte) random.nextInt(4);
         }
-        ByteBuffer direct = ByteBuffer.allocateDirect(10 << 20).put(file, 0, 10 << 20).flip();
+        ByteBuffer direct =
+                ByteBuffer.allocateDirect(10 << 20).put(file, 0, 10 << 20).flip();
         Content plain = new MemoryContent(List.of(direct, ByteBuffer.wrap(file).position(10 << 20)));
         List<Long> positions = new ArrayList<>();
         Content.Reading frames = new PackedContent(plain, packing, positions::add).open();
         ByteArrayOutputStream sent = new ByteArrayOutputStream();
         packing.callBegan();
         for (ByteBuffer frame; (frame = frames.next()) != null; nowNanos += 100L * frame.remaining()) {
-            sent.write(frame.array(), frame.position(), frame.remaining());
+            sent.write(frame.array(), frame.arrayOffset() + frame.position(), frame.remaining());
         }
         assertThat(sent.size()).isBetween(file.length / 3, file.length * 2 / 3);
         assertThat(positions).isSorted().endsWith((long) file.length);

@@ -76,8 +76,7 @@ final class Transfer {
             lineMap = lines;
             progress.show(() -> meter.line(sizeBytes * splitter.expansion()));
             try {
-                int parts =
-                        new PartSender(upload, meter, pace.parallel()).send(splitter, lines, needed);
+                int parts = new PartSender(upload, meter, pace.parallel()).send(splitter, lines, needed);
                 source.requireUnchanged();
                 return parts;
             } catch (RefusedException refused) {

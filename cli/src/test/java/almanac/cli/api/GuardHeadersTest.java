@@ -72,7 +72,9 @@ class GuardHeadersTest extends ApiContract {
         guarded.send("PUT", part, PRICES.getBytes(UTF_8)).fails(400, "digest_mismatch");
         zstd.send("PUT", part, Arrays.copyOf(zipped, zipped.length - 1)).fails(400, "invalid_csv");
         zstd.with("Content-Digest", crc32c(file)).send("PUT", part, zipped).fails(400, "digest_mismatch");
-        guarded.with("Content-Encoding", "gzip").send("PUT", part, gzip(file, 1)).fails(400, "unknown_option");
+        guarded.with("Content-Encoding", "gzip")
+                .send("PUT", part, gzip(file, 1))
+                .fails(400, "unknown_option");
 
         assertHas(zstd.send("PUT", part, zipped).ok(), "{'rows':200000}");
         assertHas(zstd.send("PUT", part, Zstd.compress(file, -5)).ok(), "{'rows':200000}");

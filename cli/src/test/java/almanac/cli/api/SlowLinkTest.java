@@ -43,8 +43,10 @@ class SlowLinkTest extends ApiContract {
         UploadOptions keyed = UploadOptions.DEFAULT.idempotencyKey("nightly");
         assertThat(prices.replace(Csv.of(FILE), keyed).version()).isEqualTo(1);
         assertThat(strandBytes).hasValueGreaterThan(1 << 20);
-        assertThat(rows()).isEqualTo(FILE.lines().skip(1).sorted().toList());
-        assertThat(http.with("Idempotency-Key", "nightly").post(table + "/replace", FILE).version())
+        assertHasFile();
+        assertThat(http.with("Idempotency-Key", "nightly")
+                        .post(table + "/replace", FILE)
+                        .version())
                 .isEqualTo(1);
     }
 
@@ -53,7 +55,7 @@ class SlowLinkTest extends ApiContract {
         assertThat(behindProxy(strand -> strand == 3).replace(Csv.of(FILE)).version())
                 .isEqualTo(1);
         assertThat(strands).hasValueGreaterThanOrEqualTo(3);
-        assertThat(rows()).isEqualTo(FILE.lines().skip(1).sorted().toList());
+        assertHasFile();
     }
 
     @Test
@@ -67,6 +69,11 @@ class SlowLinkTest extends ApiContract {
     @Test
     void strandNeedsARunningRequest() {
         http.send("PUT", table + "/braids/none", new byte[8]).fails(404, "not_found");
+    }
+
+    private void assertHasFile() {
+        assertThat(rows().stream().map(row -> row.replace("\"", "")).toList())
+                .isEqualTo(FILE.lines().skip(1).sorted().toList());
     }
 
     private Table behindProxy(IntPredicate cutsStrand) {

@@ -30,8 +30,14 @@ final class Relay {
     /** A builder is given up when it has seemed down, and nothing has moved, for this many checks in a row. */
     private static final int CHECKS_UNTIL_DEAD = 6;
 
-    private static final List<String> REQUEST_HEADERS =
-            List.of("Authorization", "Idempotency-Key", "Content-Length", "Content-Type", "Content-Encoding", "Expect", Braids.HEADER);
+    private static final List<String> REQUEST_HEADERS = List.of(
+            "Authorization",
+            "Idempotency-Key",
+            "Content-Length",
+            "Content-Type",
+            "Content-Encoding",
+            "Expect",
+            Braids.HEADER);
     private static final List<String> REPLY_HEADERS =
             List.of("Content-Length", "Content-Disposition", "Almanac-Version", "Retry-After", "WWW-Authenticate");
 

@@ -34,7 +34,8 @@ class BraidTest {
                 strands.get(random.nextInt(strands.size())).writeBytes(record(number, bytes));
             }
             strands.getFirst().writeBytes(record(records, new byte[0]));
-            byte[][] sent = strands.stream().map(ByteArrayOutputStream::toByteArray).toArray(byte[][]::new);
+            byte[][] sent =
+                    strands.stream().map(ByteArrayOutputStream::toByteArray).toArray(byte[][]::new);
             assertThat(read(seed, sent)).as("seed %d", seed).isEqualTo(file.toByteArray());
         }
     }
