@@ -22,12 +22,11 @@ public final class Unzstd implements Unzipper {
 
     @Override
     public Slice poll() {
-        ByteBuffer output = fill(Math.clamp(8L * input.capacity(), 1 << 10, OUTPUT_BYTES));
-        return new Slice(output.array(), 0, output.position());
+        return poll(Math.clamp(8L * input.capacity(), 1 << 10, OUTPUT_BYTES));
     }
 
-    /** A buffer with up to so many unzipped bytes before its position. With none, more input is needed. */
-    public ByteBuffer fill(int mostBytes) {
+    /** Up to so many unzipped bytes, at the start of a new array. With none, more input is needed. */
+    public Slice poll(int mostBytes) {
         ByteBuffer output = ByteBuffer.allocate(input.hasRemaining() || mayHoldOutput ? mostBytes : 0);
         while (output.hasRemaining() && (input.hasRemaining() || mayHoldOutput)) {
             int before = output.position();
@@ -38,7 +37,7 @@ public final class Unzstd implements Unzipper {
             // Or it would keep the whole piece alive while the sender stalls.
             input = ByteBuffer.allocate(0);
         }
-        return output;
+        return new Slice(output.array(), 0, output.position());
     }
 
     @Override

@@ -3,8 +3,8 @@ package almanac.server.http;
 import almanac.engine.Limits;
 import almanac.engine.port.Body;
 import almanac.server.csv.CsvFault;
+import almanac.server.csv.Slice;
 import almanac.server.csv.Unzstd;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,9 +90,11 @@ final class UnzippedBody implements Body, AutoCloseable {
             zstd.feed(input);
             pieceBytes = Math.clamp((long) USUAL_RATIO * input.length, 64 << 10, MOST_PIECE_BYTES);
         }
-        ByteBuffer output = zstd.fill(pieceBytes);
-        bytes += output.position();
+        Slice output = zstd.poll(pieceBytes);
+        bytes += output.length();
         Limits.checkUpload(/* rows= */ 0, bytes);
-        return output.hasRemaining() ? Arrays.copyOf(output.array(), output.position()) : output.array();
+        return output.length() < output.array().length
+                ? Arrays.copyOf(output.array(), output.length())
+                : output.array();
     }
 }
