@@ -5,6 +5,7 @@ import almanac.engine.Limits;
 import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -41,7 +42,10 @@ abstract class Benchmark implements Callable<Integer> {
         require(
                 data.wideColumns <= Limits.COLUMNS - Row.NARROW_COLUMNS,
                 "--wide-columns is more than a table can have");
-        require(!data.curl || (data.parts == 0 && data.paceSeconds == 0), "--curl takes neither --parts nor --pace");
+        long ways = Stream.of(data.curl, data.cli, data.client, data.parts > 0 || data.paceSeconds > 0)
+                .filter(chosen -> chosen)
+                .count();
+        require(ways <= 1, "--curl, --cli and --client take neither each other, nor --parts or --pace");
         Dataset.Shape shape = plan();
         Report report = new Report(spec.commandLine().getOut());
         try (Testbed testbed = new Testbed(cluster);

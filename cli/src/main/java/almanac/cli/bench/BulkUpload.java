@@ -1,7 +1,15 @@
 package almanac.cli.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.cli.cluster.Trust;
+import almanac.client.Almanac;
+import almanac.client.AlmanacClientException;
+import almanac.client.ClientOptions;
+import almanac.client.Csv;
+import almanac.client.UploadOptions;
+import almanac.client.UploadResult;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import io.netty.buffer.ByteBuf;
@@ -83,9 +91,45 @@ final class BulkUpload {
             headers.write(
                     "Authorization: Bearer " + cluster.adminToken() + "\nIdempotency-Key: " + idempotencyKey + "\n");
         }
-        Reply reply = new Reply(200, curl.getInputStream().readAllBytes());
+        return replyOf(curl);
+    }
+
+    /** As with curl, the last byte counts as leaving at the reply. */
+    Reply withCommandLine(ClusterConfig cluster) throws IOException, InterruptedException {
+        ProcessBuilder command = new ProcessBuilder(
+                        Path.of(System.getProperty("almanac.home", "."), "bin", "almanac").toString(),
+                        "upload",
+                        csv.dataset().name(csv.table()),
+                        path.toString(),
+                        "--json",
+                        "--quiet",
+                        "--dir=" + cluster.folder(),
+                        "--url=" + cluster.with(Role.BUILD).getFirst().url())
+                .redirectError(ProcessBuilder.Redirect.INHERIT);
+        command.environment().remove("ALMANAC_CLI_JAVA_OPTIONS");
+        command.environment().put("ALMANAC_TOKEN", cluster.adminToken());
+        return replyOf(command.start());
+    }
+
+    Reply withClient(ClusterConfig cluster, String idempotencyKey) throws IOException {
+        Almanac client = Almanac.connect(
+                List.of(cluster.with(Role.BUILD).getFirst().url()),
+                cluster.adminToken(),
+                Trust.in(cluster, ClientOptions.DEFAULT));
+        Csv file = Csv.of(path).reportingTo(_ -> lastByteNanos = System.nanoTime());
+        try {
+            UploadResult result = client.table(csv.dataset().name(csv.table()))
+                    .replace(file, UploadOptions.DEFAULT.idempotencyKey(idempotencyKey));
+            return new Reply(200, result.json().toString().getBytes(UTF_8));
+        } catch (AlmanacClientException e) {
+            throw new BenchException("the upload failed: " + e.getMessage(), e);
+        }
+    }
+
+    private Reply replyOf(Process sender) throws IOException, InterruptedException {
+        Reply reply = new Reply(200, sender.getInputStream().readAllBytes());
         lastByteNanos = System.nanoTime();
-        if (curl.waitFor() != 0) {
+        if (sender.waitFor() != 0) {
             throw new BenchException("the upload failed: " + reply.text());
         }
         return reply;

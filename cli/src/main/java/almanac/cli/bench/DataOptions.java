@@ -53,6 +53,12 @@ final class DataOptions {
     @Option(names = "--curl", description = "Send the file in one request with curl, as a user would.")
     boolean curl;
 
+    @Option(names = "--cli", description = "Send it with almanac upload, whose start counts too.")
+    boolean cli;
+
+    @Option(names = "--client", description = "Send it with the Java client.")
+    boolean client;
+
     @Option(
             names = "--set-up-uploads",
             paramLabel = "N",

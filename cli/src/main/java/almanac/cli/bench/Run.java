@@ -180,9 +180,16 @@ final class Run {
         String key = UUID.randomUUID().toString();
         table.uploadOpened();
         BulkUpload upload = new BulkUpload(csv, hotFile(csv.file()), senders, model.findings, paceSeconds);
-        Reply reply = data.curl
-                ? upload.withCurl(cluster, key)
-                : data.parts == 0 ? upload.inOneRequest(key) : upload.inParts(key, data.parts, bulkControl);
+        Reply reply;
+        if (data.curl) {
+            reply = upload.withCurl(cluster, key);
+        } else if (data.cli) {
+            reply = upload.withCommandLine(cluster);
+        } else if (data.client) {
+            reply = upload.withClient(cluster, key);
+        } else {
+            reply = data.parts == 0 ? upload.inOneRequest(key) : upload.inParts(key, data.parts, bulkControl);
+        }
         return new Uploaded(upload, committed(Dataset.HOT, reply));
     }
 
