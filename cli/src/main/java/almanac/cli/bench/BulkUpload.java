@@ -97,7 +97,8 @@ final class BulkUpload {
     /** As with curl, the last byte counts as leaving at the reply. */
     Reply withCommandLine(ClusterConfig cluster) throws IOException, InterruptedException {
         ProcessBuilder command = new ProcessBuilder(
-                        Path.of(System.getProperty("almanac.home", "."), "bin", "almanac").toString(),
+                        Path.of(System.getProperty("almanac.home", "."), "bin", "almanac")
+                                .toString(),
                         "upload",
                         csv.dataset().name(csv.table()),
                         path.toString(),

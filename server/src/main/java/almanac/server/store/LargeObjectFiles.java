@@ -60,12 +60,12 @@ final class LargeObjectFiles {
             long[] synced = {0};
             reader.readContent((position, piece) -> {
                 if (lane == Lane.BULK && position - synced[0] >= bulkSyncs.sliceBytes()) {
+                    bulkSyncs.writeBack(draft, position - synced[0]);
                     synced[0] = position;
-                    bulkSyncs.writeBack(draft);
                 }
                 Disk.write(channel, seal.prefixBytes() + position, piece);
             });
-            sync(channel, lane);
+            sync(channel, lane, seal.length() - synced[0]);
             Path path = Files.move(draft, folder.resolve(file), StandardCopyOption.ATOMIC_MOVE);
             Disk.sync(folder);
             return new Stored.InFile(seal, path);
@@ -74,9 +74,9 @@ final class LargeObjectFiles {
         }
     }
 
-    private void sync(FileChannel channel, Lane lane) throws IOException {
+    private void sync(FileChannel channel, Lane lane, long bytes) throws IOException {
         if (lane == Lane.BULK) {
-            bulkSyncs.sync(channel);
+            bulkSyncs.sync(channel, bytes);
         } else {
             channel.force(false);
         }

@@ -106,12 +106,14 @@ final class LocalObjects implements AutoCloseable {
         }
         space.claim(LogFile.recordBytes(seal), purpose);
         if (purpose.lane == Lane.PROMPT) {
-            bulkSyncs.notePromptWrite();
             recent.add(seal, sealed.slice(sealed.position() + seal.prefixBytes(), seal.length()));
         }
-        return (purpose.lane == Lane.PROMPT ? promptLog : bulkLog)
-                .append(seal, sealed, stored -> publish(stored, condition))
-                .whenComplete((done, failure) -> space.settle(LogFile.recordBytes(seal)));
+        CompletableFuture<Void> saved = (purpose.lane == Lane.PROMPT ? promptLog : bulkLog)
+                .append(seal, sealed, stored -> publish(stored, condition));
+        if (purpose.lane == Lane.PROMPT) {
+            bulkSyncs.notePromptWrite(saved);
+        }
+        return saved.whenComplete((done, failure) -> space.settle(LogFile.recordBytes(seal)));
     }
 
     void saveLarge(String name, Seal.Source source, Purpose purpose, Predicate<@Nullable Stored> condition)

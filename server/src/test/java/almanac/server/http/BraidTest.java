@@ -68,7 +68,9 @@ class BraidTest {
                 joined.add(braid.join(body(strands[index], seed + index)));
             }
             ByteArrayOutputStream file = new ByteArrayOutputStream();
-            for (byte[] piece; (piece = braid.next().join()).length > 0; ) {
+            for (byte[] piece = braid.next().join();
+                    piece.length > 0;
+                    piece = braid.next().join()) {
                 file.writeBytes(piece);
             }
             assertThat(joined).allMatch(CompletableFuture::isDone);

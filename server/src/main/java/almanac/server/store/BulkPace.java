@@ -1,0 +1,93 @@
+package almanac.server.store;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The rate that bulk writes must keep to, learned from the prompt writes on the same disk. A cloud disk that is asked for
+ * more than its allowance stops every write for a while, however few are in flight, so only a lower rate helps. There is
+ * no limit until prompt writes stall. Then the rate is cut, and regained slowly at first, since each probe of the disk's
+ * limit costs a stall. Thread-safe.
+ */
+final class BulkPace {
+    private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+
+    /** A write has stalled if it took this much longer than twice the usual. An edit makes several in a row. */
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
+
+    private static final double CUT = 0.7;
+
+    /** The rate is back where it was after four fifths of this, and 256 times as high after twice this. */
+    private static final double DOUBLING_NANOS = 20.0 * SECOND;
+
+    /** An upload must end even if something else keeps the disk busy. */
+    private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
+
+    private static final long FORGOTTEN_NANOS = 2 * SECOND;
+    private static final int SLICES_PER_SECOND = 100;
+
+    private double cutRate = Double.POSITIVE_INFINITY;
+    private long cutNanos;
+    private long stallEndNanos;
+    private long nextSliceNanos;
+    private long heldBackNanos;
+    private long usualNanos;
+    private double recentRate;
+    private long recentAtNanos;
+
+    BulkPace(long nowNanos) {
+        stallEndNanos = nowNanos - FORGOTTEN_NANOS;
+        recentAtNanos = nowNanos;
+    }
+
+    synchronized void promptWriteEnded(long startNanos, long nowNanos) {
+        long tookNanos = nowNanos - startNanos;
+        boolean stalled = tookNanos > STALL_NANOS + 2 * usualNanos;
+        double rate = recentRate(startNanos);
+        if (rate < LEAST_BYTES_PER_SECOND / 2) {
+            usualNanos += (tookNanos - usualNanos) / 64;
+        } else if (stalled && startNanos - stallEndNanos >= 0) {
+            double limit = limit(nowNanos);
+            // Any disk has a hiccup now and then.
+            if (Double.isFinite(limit) || startNanos - stallEndNanos < SECOND) {
+                cutRate = Math.max(LEAST_BYTES_PER_SECOND, CUT * Math.min(limit, rate));
+                cutNanos = nowNanos;
+                heldBackNanos = nowNanos;
+                nextSliceNanos = nowNanos;
+            }
+            stallEndNanos = nowNanos;
+        }
+    }
+
+    /** Books a slice, and returns how many nanoseconds it must wait. */
+    synchronized long book(long bytes, long nowNanos) {
+        recentRate = recentRate(nowNanos) + 2.0 * bytes;
+        recentAtNanos = nowNanos;
+        double limit = limit(nowNanos);
+        if (Double.isInfinite(limit)) {
+            return 0;
+        }
+        long waitNanos = Math.max(0, nextSliceNanos - nowNanos);
+        heldBackNanos = waitNanos > 0 ? nowNanos + waitNanos : heldBackNanos;
+        nextSliceNanos = nowNanos + waitNanos + (long) (SECOND * (bytes / limit));
+        return waitNanos;
+    }
+
+    /** A slow disk must not have more than a moment's worth ahead of a prompt write either. */
+    synchronized long mostSliceBytes(long nowNanos) {
+        return (long) (limit(nowNanos) / SLICES_PER_SECOND);
+    }
+
+    /** A limit that has held nothing back for a while says nothing of the next upload. */
+    private double limit(long nowNanos) {
+        if (Double.isInfinite(cutRate) || nowNanos - heldBackNanos > FORGOTTEN_NANOS) {
+            cutRate = Double.POSITIVE_INFINITY;
+            return cutRate;
+        }
+        return cutRate * Math.pow(2, Math.pow((nowNanos - cutNanos) / DOUBLING_NANOS, 3));
+    }
+
+    /** Bytes a second, over about the last half second. */
+    private double recentRate(long nowNanos) {
+        return recentRate * Math.exp(-2.0 * Math.max(0, nowNanos - recentAtNanos) / SECOND);
+    }
+}
