@@ -10,6 +10,10 @@ public final class Limits {
     public static final int COLUMN_NAME_BYTES = 1 << 10;
     public static final int KEYS_PER_LOOKUP = 10_000;
     public static final int EDITS_PER_BATCH = 10_000;
+
+    /** The rows that a file changes when it is saved as edits. */
+    public static final int HAND_EDITED_ROWS = 100_000;
+
     /** The rows that the patches of one batch meet. */
     public static final int BATCH_READ_BYTES = 256 << 20;
     /** The cells that edits hold of the rows of one batch, which are all written again. */

@@ -4,6 +4,7 @@ import almanac.engine.catalog.EditPolicy;
 import almanac.engine.port.PointerStore;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Replacement;
+import almanac.engine.upload.ChangedExport;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.format.Run;
@@ -22,6 +23,7 @@ public sealed interface Operation {
             case OpenUpload(Upload _, SmallFile file) ->
                 file == null ? 0 : file.built().inlineBytes();
             case CommitUpload commit -> commit.replacement().inlineBytes();
+            case CommitEdits commit -> commit.export().bytes();
             default -> 0;
         };
     }
@@ -66,6 +68,14 @@ public sealed interface Operation {
             Rebased rebased,
             @Nullable String digest)
             implements Operation {}
+
+    /** Commits what a file changes as edits, and so ends its upload. */
+    @JsonTypeName("commit-edits")
+    record CommitEdits(
+            Upload upload,
+            PointerStore.Condition guard,
+            ChangedExport export,
+            @Nullable String digest) implements Operation {}
 
     /** Ends an upload without committing it. */
     @JsonTypeName("close-upload")

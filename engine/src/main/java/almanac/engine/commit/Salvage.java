@@ -26,6 +26,7 @@ final class Salvage {
             UploadOptions options = upload.options();
             return Boolean.TRUE.equals(options.overwriteEdits())
                     && !upload.isRestore()
+                    && options.replaces()
                     && !options.dryRun()
                     && options.create()
                     && options.base() == null;

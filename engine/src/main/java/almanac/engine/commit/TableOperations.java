@@ -46,6 +46,7 @@ final class TableOperations {
             case Operation.Settle settle -> settle(settle);
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);
+            case Operation.CommitEdits commit -> uploads.commit(commit);
             case Operation.CloseUpload close -> uploads.close(close);
             case Operation.Compact compact -> compact(compact);
             case Operation.Relocate(long claimsBefore) -> relocate(claimsBefore);

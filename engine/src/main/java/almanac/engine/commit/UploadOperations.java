@@ -81,6 +81,10 @@ final class UploadOperations {
         return end(commit.upload(), commit.guards(), () -> rebaseAndReplace(commit));
     }
 
+    Outcome commit(Operation.CommitEdits commit) {
+        return end(commit.upload(), List.of(commit.guard()), () -> edit(commit));
+    }
+
     Outcome close(Operation.CloseUpload close) {
         return end(close.upload(), List.of(close.guard()), close::end);
     }
@@ -159,6 +163,25 @@ final class UploadOperations {
             return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
         }
         return replaceBase(upload, replacement, rebased, commit.digest());
+    }
+
+    /** A file that changes nothing makes no version. */
+    private Outcome.Ended edit(Operation.CommitEdits commit) {
+        Upload upload = commit.upload();
+        Run change;
+        try {
+            draft.authorize(upload.request());
+            change = commit.export().entries(node, upload, table, ObjectStore.Lane.PROMPT);
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return Outcome.Ended.without(upload, Upload.State.REFUSED, e.problem(), commit.digest());
+        }
+        if (!change.isEmpty()) {
+            draft.edit(List.of(upload.request().token()), change);
+        }
+        return commit.export().end(upload, draft.table(), commit.digest());
     }
 
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {

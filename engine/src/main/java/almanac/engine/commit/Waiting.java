@@ -7,7 +7,11 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
     /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in. */
     boolean mayOvertake() {
         return switch (write.operation()) {
-            case Operation.Compact _, Operation.Relocate _, Operation.CommitUpload _, Operation.CloseUpload _ -> true;
+            case Operation.Compact _,
+                    Operation.Relocate _,
+                    Operation.CommitUpload _,
+                    Operation.CommitEdits _,
+                    Operation.CloseUpload _ -> true;
             default -> false;
         };
     }

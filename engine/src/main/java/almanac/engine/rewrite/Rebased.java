@@ -26,7 +26,7 @@ public record Rebased(
 
     /** Rows, by {@link Fate}. */
     public record Counts(long rebased, long kept, long overwritten, long clashes) {
-        static final Counts ZERO = new Counts(0, 0, 0, 0);
+        public static final Counts ZERO = new Counts(0, 0, 0, 0);
 
         Counts plus(Counts other) {
             return new Counts(

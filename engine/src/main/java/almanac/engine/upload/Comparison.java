@@ -42,12 +42,19 @@ final class Comparison {
     private static final int KEYS_AT_ONCE = 2048;
     private static final int LOOKUP_BYTES = 4 << 20;
 
+    /** Hears of every row that differs, on any thread. */
+    interface Listener {
+        void differs(Preview.Sample row, int bytes);
+    }
+
+    private final @Nullable Listener listener;
     private final TableView before;
     private final TableView after;
     private final List<OpenLayer> keyed;
     private final boolean sameColumns;
 
-    private Comparison(TableView before, TableView after) {
+    private Comparison(TableView before, TableView after, @Nullable Listener listener) {
+        this.listener = listener;
         this.before = before;
         this.after = after;
         this.sameColumns = before.schema().equals(after.schema());
@@ -56,14 +63,20 @@ final class Comparison {
     }
 
     /** Compares a table with the replacement, and the edits that would lie over that. */
-    static Preview of(Node node, LocalTables local, Table table, Replacement replacement, List<Run> edits) {
+    static Preview of(
+            Node node,
+            LocalTables local,
+            Table table,
+            Replacement replacement,
+            List<Run> edits,
+            @Nullable Listener listener) {
         Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
         RowSet oldRows = table.base().file().rowSet();
         RowSet newRows = replacement.fileOver(table).rowSet();
         List<Layer> newLayers = Table.layers(edits, replacement.fileOver(table));
         try (LocalTables.Local before = local.open(own, table.hash(), table.layers(), oldRows);
                 LocalTables.Local after = local.open(replacement.schema(), table.hash(), newLayers, newRows)) {
-            Comparison comparison = new Comparison(before.view(), after.view());
+            Comparison comparison = new Comparison(before.view(), after.view(), listener);
             List<Supplier<Tally>> steps = new ArrayList<>();
             List<Layer> layers =
                     Stream.concat(table.layers().stream(), newLayers.stream()).toList();
@@ -166,10 +179,17 @@ final class Comparison {
             counts[kind]++;
             int bytes = (old == null ? 0 : old.length) + (fresh == null ? 0 : fresh.length);
             if (samples.get(kind).size() < SAMPLES_OF_EACH && bytes <= MAX_SAMPLE_BYTES) {
-                String text = new String(key, UTF_8);
-                samples.get(kind).add(new Preview.Sample(text, named(before, text, old), named(after, text, fresh)));
+                samples.get(kind).add(sample(key, old, fresh));
+            }
+            if (listener != null) {
+                listener.differs(sample(key, old, fresh), key.length + bytes);
             }
         }
+    }
+
+    private Preview.Sample sample(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+        String text = new String(key, UTF_8);
+        return new Preview.Sample(text, named(before, text, old), named(after, text, fresh));
     }
 
     /** A table that was made while the file arrived may have the same columns in another order. */

@@ -20,17 +20,17 @@ final class FileGuards {
         }
     }
 
-    static void checkShrink(FileLayer previous, FileLayer file, boolean isMerged) {
-        boolean halves = 2 * file.rows() < previous.rows();
-        boolean looksCut = file.rows() < previous.rows() && previous.endsWithLineBreak() && !file.endsWithLineBreak();
-        if (previous.rows() >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
+    static void checkShrink(long previousRows, boolean endedWithLineBreak, FileLayer file, boolean isMerged) {
+        boolean halves = 2 * file.rows() < previousRows;
+        boolean looksCut = file.rows() < previousRows && endedWithLineBreak && !file.endsWithLineBreak();
+        if (previousRows >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
             throw ErrorCode.TOO_FEW_ROWS
                     .because((isMerged ? "The merged file would have " : "The file has ") + file.rows()
-                            + " rows, where the previous one had " + previous.rows()
+                            + " rows, where the previous one had " + previousRows
                             + (looksCut ? ", and it stops inside a line, as if it was cut" : "")
                             + ". Check that it is whole. If it is, send it with allow_shrink=true.")
                     .with("rows", file.rows())
-                    .with("previous_rows", previous.rows());
+                    .with("previous_rows", previousRows);
         }
     }
 }

@@ -31,7 +31,9 @@ public record RuleOptions(
 
     public enum Mode {
         /** The file has only the rows that changed. */
-        MERGE
+        MERGE,
+        /** What differs from the base is committed as edits. */
+        EDITS
     }
 
     public RuleOptions {

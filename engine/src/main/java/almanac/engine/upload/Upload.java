@@ -18,6 +18,7 @@ import almanac.engine.commit.Request;
 import almanac.engine.history.History;
 import almanac.engine.rewrite.Merged;
 import almanac.engine.rewrite.Replacement;
+import almanac.format.FileLayer;
 import almanac.format.Rename;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -178,7 +179,10 @@ public record Upload(
 
     /** Throws the refusal, if there is one, that follows from what was committed after the base. */
     public void check(Table current) {
-        if (current.base().replacedAt() > base) {
+        if (options.asEdits() && !current.exists()) {
+            throw table.notFound();
+        }
+        if (current.base().replacedAt() > base && !options.asEdits()) {
             throw conflict(
                     current,
                     "The table was replaced, restored or dropped at version "
@@ -207,9 +211,22 @@ public record Upload(
         FileGuards.checkExpected(
                 options.ruleOptions().expectRows(),
                 merged != null ? merged.keys() : replacement.file().rows());
-        if (!policy.allowsShrink() && !options.allowEmpty()) {
-            FileGuards.checkShrink(current.base().file(), replacement.file(), merged != null);
+        if (guardsShrink()) {
+            FileLayer previous = current.base().file();
+            FileGuards.checkShrink(previous.rows(), previous.endsWithLineBreak(), replacement.file(), merged != null);
         }
+    }
+
+    /** For a file that was exported with so many rows. */
+    void checkRows(long exportedRows, FileLayer file) {
+        FileGuards.checkExpected(options.ruleOptions().expectRows(), file.rows());
+        if (guardsShrink()) {
+            FileGuards.checkShrink(exportedRows, true, file, false);
+        }
+    }
+
+    private boolean guardsShrink() {
+        return !policy.allowsShrink() && !options.allowEmpty();
     }
 
     List<Rename> renames(Table current) {
@@ -232,7 +249,8 @@ public record Upload(
                             + Problem.quote(uploaded.key())
                             + ". If it was renamed, say so with rename=old:new. To change the key, drop the table first.");
         }
-        if (!mayChangeColumns()) {
+        // A file that is saved as edits must have the columns of its base instead.
+        if (!mayChangeColumns() && !options.asEdits()) {
             throw mismatch(schema, uploaded.columns());
         }
     }
@@ -306,7 +324,7 @@ public record Upload(
         return ErrorCode.CONFLICT.because(message).with("version", current.version());
     }
 
-    private AlmanacException mismatch(Schema schema, List<String> header) {
+    AlmanacException mismatch(Schema schema, List<String> header) {
         List<String> missing = schema.missingFrom(header);
         List<String> added = new Schema(header, 0).missingFrom(schema.columns());
         return ErrorCode.SCHEMA_MISMATCH.because("The file's columns differ from the table's:"

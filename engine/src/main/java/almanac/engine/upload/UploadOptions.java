@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.catalog.Placement;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
@@ -29,6 +30,17 @@ public record UploadOptions(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CsvLayout layout,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RuleOptions rule) {
 
+    public UploadOptions {
+        if (rule != null && rule.mode() == RuleOptions.Mode.EDITS && base == null) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "With as_edits=true, give the version that the file was exported from, as base=N.");
+        }
+        if (rule != null && rule.mode() == RuleOptions.Mode.EDITS && Boolean.TRUE.equals(overwriteEdits)) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A file that is saved as edits ends no others. Leave out overwrite_edits=true or as_edits=true.");
+        }
+    }
+
     /** Those of a restore, which brings its own columns and takes no account of earlier edits. */
     public static UploadOptions ofRestore(@Nullable Long base, @Nullable Boolean refuse) {
         return new UploadOptions(
@@ -39,13 +51,17 @@ public record UploadOptions(
         return ruleOptions().mode() == RuleOptions.Mode.MERGE;
     }
 
+    public boolean asEdits() {
+        return ruleOptions().mode() == RuleOptions.Mode.EDITS;
+    }
+
     /** Whether its rows are all of the table's next file. */
-    boolean replaces() {
+    public boolean replaces() {
         return ruleOptions().mode() == null;
     }
 
     boolean refuses() {
-        return refuse != null ? refuse : base != null;
+        return refuse != null ? refuse : base != null && !asEdits();
     }
 
     boolean overwrites(Placement settings) {

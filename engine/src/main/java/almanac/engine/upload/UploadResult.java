@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param schema null only in a result that 0.1.0 saved
  * @param changes against the previous file, if the upload was a merge or was stored as a difference
  * @param preview only for a dry run, whose {@code version} is the one that it was compared with
+ * @param mode null for a replace or a restore
  */
 public record UploadResult(
         long upload,
@@ -27,8 +28,8 @@ public record UploadResult(
         @Nullable Schema schema,
         Rebased.Counts edits,
         @Nullable FileChanges changes,
-        @Nullable Preview preview) {
-
+        @Nullable Preview preview,
+        RuleOptions.@Nullable Mode mode) {
     public static UploadResult of(
             Upload upload,
             long version,
@@ -46,7 +47,8 @@ public record UploadResult(
                 replacement.schema(),
                 rebased.counts(),
                 replacement.knownChanges(),
-                preview);
+                preview,
+                upload.options().ruleOptions().mode());
     }
 
     public Outcome.Ended end(Upload.State state, Rebased rebased, @Nullable String digest) {

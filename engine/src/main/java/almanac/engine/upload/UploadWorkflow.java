@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.
  * </ol>
  *
- * <p>A {@link SmallFile} is built first, and usually committed by the swap that would have opened its upload.
+ * <p>A {@link SmallFile} is built first, and usually committed by the swap that would have opened its upload. A file that is
+ * saved as edits is compared with its base in place of the last two steps ({@link ChangedExport}).
  *
  * <p>Each swap requires the record's generation, so an attempt that was overtaken can't commit.
  */
@@ -135,7 +136,9 @@ final class UploadWorkflow {
     private Replacement replaced(Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak) {
         DifferenceBuilder differences =
                 new DifferenceBuilder(node, workshop, upload, arrivals.likeness, checkedTable());
-        Replacement built = differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
+        Replacement built = upload.options().asEdits()
+                ? null
+                : differences.build(schema, fresh, repeats, endsWithLineBreak, objects);
         if (built != null) {
             return built;
         }
@@ -179,9 +182,9 @@ final class UploadWorkflow {
         return builder.indexed(saved, endsWithLineBreak, objects);
     }
 
-    /** Nothing of a dry run goes to the copies, so this node opens its files itself when it needs them. */
+    /** The file of a dry run, or one that is saved as edits, goes to no copy. This node opens it itself when it needs it. */
     private void index(RowSet set, long seed, boolean areFilesNew) {
-        if (!upload.options().dryRun()) {
+        if (!upload.options().dryRun() && !upload.options().asEdits()) {
             staging.index(set, seed, areFilesNew);
         }
     }
@@ -218,6 +221,9 @@ final class UploadWorkflow {
     }
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
+        if (upload.options().asEdits()) {
+            return commitAsEdits(replacement);
+        }
         Rebaser rebaser = new Rebaser(node, upload.table(), replacement, () -> objects);
         Table table = checkedTable();
         upload.check(table, replacement);
@@ -228,7 +234,8 @@ final class UploadWorkflow {
             List<Run> edits = rebased.editsOver(table, replacement);
             Preview preview = node.damage()
                     .explaining(
-                            upload.table(), () -> Comparison.of(node, workshop.local(), before, replacement, edits));
+                            upload.table(),
+                            () -> Comparison.of(node, workshop.local(), before, replacement, edits, null));
             UploadResult result = UploadResult.of(upload, table.version(), table, replacement, rebased, preview);
             return close(result.end(Upload.State.ABORTED, rebased, digest));
         }
@@ -248,6 +255,16 @@ final class UploadWorkflow {
                 Stream.concat(Stream.of(guard), pins.stream()).toList();
         return workshop.writes()
                 .send(upload.table(), new Operation.CommitUpload(upload, guards, replacement, rebased, digest));
+    }
+
+    private Outcome commitAsEdits(Replacement file) {
+        ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file);
+        if (!upload.options().dryRun()) {
+            return workshop.writes().send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest));
+        }
+        Table table = checkedTable();
+        export.entries(node, upload, table, ObjectStore.Lane.BULK);
+        return close(export.end(upload, table, digest));
     }
 
     /** Ends the upload because of a problem, unless it has ended otherwise. */

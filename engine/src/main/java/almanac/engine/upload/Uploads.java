@@ -21,6 +21,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.rewrite.Replacement;
 import almanac.format.Base;
+import almanac.format.FileChanges;
 import almanac.format.FileLayer;
 import almanac.format.Rename;
 import almanac.format.Schema;
@@ -108,6 +109,9 @@ public final class Uploads {
             throw ErrorCode.CONFLICT.because("Only a committed upload can be undone.");
         }
         UploadResult result = requireNonNull(status.end()).orThrow();
+        if (result.mode() == RuleOptions.Mode.EDITS && FileChanges.NONE.equals(result.changes())) {
+            throw ErrorCode.CONFLICT.because("That upload changed nothing, so there is nothing to undo.");
+        }
         long before = result.created() ? 0 : result.version() - 1;
         return new Restore(before, upload, UploadOptions.ofRestore(result.version(), false));
     }
@@ -126,7 +130,9 @@ public final class Uploads {
                 // The upload made the table, so only the edits since are left.
                 return workflow.stageAndCommit(Replacement.of(current.schema(), List.of(), FileLayer.EMPTY), List.of());
             }
-            List<Rename> renamesBack = restore.undo() != 0 && current.base().content() instanceof Base.Live undone
+            List<Rename> renamesBack = restore.undo() != 0
+                            && current.base().version() > restore.version()
+                            && current.base().content() instanceof Base.Live undone
                     ? Rename.undoing(undone.renames(), undone.schema())
                     : List.of();
             try (History.Pinned source = history.pin(table, restore.version())) {

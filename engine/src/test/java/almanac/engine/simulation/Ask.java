@@ -6,6 +6,8 @@ import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.upload.RuleOptions;
 import almanac.engine.upload.UploadOptions;
+import almanac.engine.upload.UploadResult;
+import almanac.format.FileChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,10 @@ final class Ask {
 
     boolean isDryRun() {
         return intent instanceof Intent.Replace replace && replace.options().dryRun();
+    }
+
+    boolean makesVersion(UploadResult result) {
+        return !isDryRun() && !(options().asEdits() && result.changes().equals(FileChanges.NONE));
     }
 
     /** Those of an upload or a restore. */

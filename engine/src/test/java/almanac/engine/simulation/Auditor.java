@@ -287,12 +287,19 @@ final class Auditor {
         Commit commit = snapshot.commit();
         cluster.world.note("audit", "version " + snapshot.version() + " is " + ask.caller.token());
         Replaced replaced = null;
+        List<Batch.Step> steps = ask.intent instanceof Batch batch ? batch.steps() : List.of();
         Model next;
         try {
             next = switch (ask.intent) {
                 case Batch batch -> now.edit(snapshot.version(), batch.steps());
                 case Intent.Create(Model shape) -> now.exists() ? null : now.create(shape);
                 case Intent.Drop _ -> now.exists() ? now.drop() : null;
+                case Intent.Replace replace
+                when replace.options().asEdits() -> {
+                    meetAsEdits(ask);
+                    steps = ledger.handEdited(ask, now).steps;
+                    yield now.edit(snapshot.version(), steps);
+                }
                 case Intent.Replace _, Intent.Restore _ -> {
                     replaced = meet(ask, commit.upload());
                     yield replaced.result(rowsOf(saved)::containsKey);
@@ -302,15 +309,29 @@ final class Auditor {
             throw new AssertionError("committed, though " + e.code() + " was due: " + ask, e);
         }
         assertThat(next).as("what %s should have made", ask).isNotNull();
-        if (!("upload " + commit.upload()).equals(ask.binding.outcome) && isRemembered(ask.binding)) {
+        boolean isInParts = commit.kind() == Commit.Kind.EDIT
+                ? ask.openings.stream().anyMatch(open -> ("upload " + open.upload()).equals(ask.binding.outcome))
+                : ("upload " + commit.upload()).equals(ask.binding.outcome);
+        if (!isInParts && isRemembered(ask.binding)) {
             settle(ask, "version " + snapshot.version());
         }
         ask.commits.add(snapshot.version());
-        List<Edit> edits = ask.intent instanceof Batch batch ? batch.edits() : List.of();
+        List<Edit> edits = steps.stream().map(Batch.Step::edit).toList();
         Map<String, String> renames = replaced == null ? Map.of() : ask.renames();
         long since =
                 Math.max(ask.binding.sinceMillis, ledger.stepOf(now.version()).sinceMillis());
         ledger.add(new Ledger.Step(next, commit.kind(), edits, replaced, renames, cluster.world.nowMillis(), since));
+    }
+
+    /** An edit's commit doesn't name its upload, so any of the request's will do. */
+    private static void meetAsEdits(Ask ask) {
+        assertThat(ask.isDryRun()).as("a dry run commits").isFalse();
+        assertThat(ask.openings)
+                .as("what stands against the commit of %s", ask)
+                .anySatisfy(opening -> assertThat(ask.ledger
+                                .judge(ask, opening, ask.ledger.lastStep())
+                                .must())
+                        .isEmpty());
     }
 
     private Replaced meet(Ask ask, long upload) {

@@ -9,6 +9,7 @@ import almanac.engine.upload.UploadOptions;
 import almanac.format.Commit;
 import almanac.format.Schema;
 import almanac.reference.Edited;
+import almanac.reference.FileSize;
 import almanac.reference.Incoming;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -148,6 +149,9 @@ final class Ledger {
             verdict.must().add(ErrorCode.INVALID_BASE);
             return verdict;
         }
+        if (options.asEdits()) {
+            return judgeAsEdits(ask, opening, table, verdict);
+        }
         boolean refuses = options.refuse() == null ? options.base() != null : options.refuse();
         if (table.replacedAt() > base || (refuses && table.version() > base)) {
             verdict.must().add(ErrorCode.CONFLICT);
@@ -187,6 +191,53 @@ final class Ledger {
             (replaced.forgetting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
         return new Verdict(verdict.must(), verdict.may(), replaced);
+    }
+
+    /** What a file that is saved as edits does to the table at a version. */
+    HandEdited handEdited(Ask ask, Model table) {
+        return new HandEdited(at(ask.options().base()), incoming(ask, table), table);
+    }
+
+    private Verdict judgeAsEdits(Ask ask, Ask.Opening opening, Model table, Verdict verdict) {
+        Model base = at(opening.base());
+        if (mayHaveExpired(base.version())) {
+            verdict.may().add(ErrorCode.VERSION_EXPIRED);
+        }
+        if (!table.exists() || !base.exists()) {
+            verdict.must()
+                    .add(
+                            base.version() == 0 && table.exists()
+                                    ? ErrorCode.VERSION_NOT_FOUND
+                                    : ErrorCode.TABLE_NOT_FOUND);
+        }
+        if (Boolean.TRUE.equals(ask.options().refuse()) && table.version() > base.version()) {
+            verdict.must().add(ErrorCode.CONFLICT);
+        }
+        Intent.Replace replace = (Intent.Replace) ask.intent;
+        Set<String> header =
+                replace.parts().getFirst().header().stream().map(Schema::fold).collect(Collectors.toSet());
+        header.remove(replace.key());
+        if (!replace.key().equals(table.key()) || !replace.key().equals(base.key()) || !header.equals(base.columns())) {
+            verdict.must().addAll(List.of(ErrorCode.SCHEMA_MISMATCH, ErrorCode.CONFLICT));
+        }
+        try {
+            Model file = incoming(ask, table);
+            if (!ask.options().allowEmpty()
+                    && !opening.policy().allowsShrink()
+                    && file.size().isTooSmallAfter(new FileSize(base.rows().size(), true))) {
+                verdict.must().add(ErrorCode.TOO_FEW_ROWS);
+            }
+        } catch (AlmanacException e) {
+            verdict.must().add(e.code());
+            return verdict;
+        }
+        // After an upload, a third value may be the upload's, and columns may have gone or been renamed.
+        if (table.replacedAt() > base.version()) {
+            verdict.may().add(ErrorCode.CONFLICT);
+        } else if (handEdited(ask, table).isContested) {
+            verdict.must().add(ErrorCode.CONFLICT);
+        }
+        return verdict;
     }
 
     /** An undo gives columns their old names back. A new column that has taken such a name goes. */

@@ -107,7 +107,7 @@ final class Replaced {
                         expected.added() + result(_ -> true).rows().size() - after.size());
     }
 
-    private static FileChanges changes(Map<String, Map<String, String>> was, Map<String, Map<String, String>> after) {
+    static FileChanges changes(Map<String, Map<String, String>> was, Map<String, Map<String, String>> after) {
         long added =
                 after.keySet().stream().filter(key -> !was.containsKey(key)).count();
         long changed = after.keySet().stream()

@@ -44,7 +44,14 @@ final class Replies {
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("the result of another upload went to " + ask));
         assertThat(result.base()).as("the base of %s", ask).isEqualTo(opening.base());
-        if (ask.isDryRun()) {
+        if (ask.options().asEdits()) {
+            assertThat(result.changes())
+                    .as("the changes of %s", ask)
+                    .isEqualTo(ledger.handEdited(ask, ledger.at(result.version())).changes);
+            assertThat(ask.commits.contains(result.version()))
+                    .as("whether %s has the version that it was told", ask)
+                    .isEqualTo(ask.makesVersion(result));
+        } else if (ask.isDryRun()) {
             Ledger.Verdict verdict = ledger.judge(ask, opening, ledger.lastStepOf(result.version()));
             assertThat(verdict.must())
                     .as("what stands against the dry run %s", ask)

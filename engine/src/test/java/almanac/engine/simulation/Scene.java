@@ -336,6 +336,10 @@ final class Scene {
                                 : null,
                         given.containsKey("allow_shrink") ? Boolean.TRUE : null,
                         null,
-                        given.containsKey("rename") ? List.of(given.get("rename")) : null));
+                        given.containsKey("rename") ? List.of(given.get("rename")) : null,
+                        given.containsKey("mode")
+                                ? RuleOptions.Mode.valueOf(given.get("mode").toUpperCase(Locale.ROOT))
+                                : null,
+                        given.get("delete_column")));
     }
 }

@@ -45,13 +45,15 @@ final class Uploader {
             restore(ledger);
             return;
         }
-        Intent.Replace replace = dice.chance(0.3) ? work.anyMerge(ledger) : work.anyUpload(ledger);
+        Intent.Replace replace = dice.chance(0.3)
+                ? work.anyMerge(ledger)
+                : dice.chance(0.2) ? work.anyChangedExport(ledger) : work.anyUpload(ledger);
         Ask ask = work.auditor.ask(ledger, replace);
         UploadResult result = dice.chance(0.5) ? inOneRequest(ask, replace) : inParts(ask, replace);
         if (result != null && dice.chance(0.5)) {
             checkReport(ask, result);
         }
-        if (result != null && !ask.isDryRun() && dice.chance(0.25)) {
+        if (result != null && ask.makesVersion(result) && dice.chance(0.25)) {
             life.sleep(dice.spread(2000));
             undo(ledger, result);
         }
@@ -100,7 +102,7 @@ final class Uploader {
                 return;
             }
             work.replies.uploaded(ask, reply.value());
-            if (!ask.isDryRun()) {
+            if (ask.makesVersion(reply.value())) {
                 work.replies.committed(ask, reply.value().version());
             }
         };

@@ -203,6 +203,36 @@ final class Workload {
                 new ArrayList<>(List.of(new Csv(header, rows, dice.chance(0.03), dice.chance(0.15)))));
     }
 
+    /** A recent version's rows with a few changes, to be saved as edits. */
+    Intent.Replace anyChangedExport(Ledger ledger) {
+        Model base = ledger.at(Math.clamp(
+                recentVersion(ledger.now().version()), 0, ledger.now().version()));
+        Model shape = base.exists() && dice.chance(0.95) ? base : shapeFor(base);
+        Map<String, Map<String, String>> rows = new TreeMap<>();
+        base.rows().forEach((key, row) -> rows.put(key, row(shape, key, row, 0)));
+        for (int change = dice.below(6); change > 0; change--) {
+            rows.compute(anyKey(), (key, row) -> dice.chance(0.25) ? null : row(shape, key, row, 0.5));
+        }
+        return new Intent.Replace(
+                new UploadOptions(
+                        null,
+                        base.version(),
+                        dice.chance(0.05) ? Boolean.TRUE : null,
+                        null,
+                        dice.chance(0.1),
+                        true,
+                        Duplicates.REFUSE,
+                        dice.chance(0.3),
+                        false,
+                        null,
+                        null,
+                        null,
+                        new RuleOptions(null, null, null, null, RuleOptions.Mode.EDITS, null)),
+                shape.key(),
+                new ArrayList<>(
+                        List.of(new Csv(headerFor(shape), dice.shuffled(rows.values()), false, dice.chance(0.15)))));
+    }
+
     /** Seldom any. Two columns may swap their names. */
     private Map<String, String> anyRenames(Model table) {
         if (!table.exists() || dice.chance(0.88)) {

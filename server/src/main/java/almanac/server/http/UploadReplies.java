@@ -28,6 +28,9 @@ final class UploadReplies {
         Map<String, Object> reply = fields("upload", Ids.text(result.upload()), "version", result.version());
         reply.put("base", result.base());
         reply.put("created", result.created());
+        if (result.mode() != null) {
+            reply.put("mode", result.mode().name().toLowerCase(Locale.ROOT));
+        }
         reply.put("rows", result.rows());
         reply.put("previous_rows", result.previousRows());
         if (result.schema() != null) {

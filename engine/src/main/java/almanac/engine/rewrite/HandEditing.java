@@ -1,0 +1,206 @@
+package almanac.engine.rewrite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.Problem;
+import almanac.engine.TableName;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
+import almanac.format.Base;
+import almanac.format.Entry;
+import almanac.format.Key;
+import almanac.format.Row;
+import almanac.format.Run;
+import almanac.format.RunBuffer;
+import almanac.format.Schema;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns {@link HandEdits} into the entries of a table's next version, unless later edits conflict with them. Tasks only. */
+public final class HandEditing {
+    private static final int KEYS_AT_ONCE = 4096;
+    private static final int NAMED_CONFLICTS = 5;
+    private static final int LISTED_CONFLICTS = 100;
+    private static final int LISTED_BYTES = 64 << 10;
+
+    private final Node node;
+    private final TableName name;
+    private final Table table;
+    private final long base;
+    private final HandEdits edits;
+    private final List<String> columns;
+
+    /** For each of the table's cells, its position in the file, or -1 if the column came after the base. */
+    private final int[] sources;
+
+    private final RunBuffer entries = new RunBuffer();
+    private final List<String> named = new ArrayList<>();
+    private final List<Map<String, Object>> listed = new ArrayList<>();
+    private long listedBytes;
+    private long conflicts;
+
+    public HandEditing(Node node, TableName name, Table table, long base, HandEdits edits) {
+        this.node = node;
+        this.name = name;
+        this.table = table;
+        this.base = base;
+        this.edits = edits;
+        this.columns = table.schema().cellNames();
+        this.sources = columns.stream()
+                .mapToInt(column -> Schema.indexOf(edits.columns(), column))
+                .toArray();
+    }
+
+    /** The run is inline. Throws the refusal, if there is one. */
+    public Run run(Lane lane) {
+        Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
+        List<Key> keys = List.copyOf(changes.keySet());
+        for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
+            List<Key> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+            Map<Key, Value> held =
+                    node.layers().find(Run.layers(table.snapshot().edits()), some, lane);
+            Map<Key, byte[]> file = node.fileRows().find(FileRows.Source.of(name, table), some, lane);
+            node.compute(() -> {
+                for (Key key : some) {
+                    enter(key, Objects.requireNonNull(changes.get(key)), held.get(key), file.get(key));
+                }
+                return true;
+            });
+        }
+        if (conflicts > 0) {
+            throw conflict("Edits after version " + base + " conflict with the file in " + conflicts
+                            + (conflicts == 1 ? " row. " : " rows. ") + String.join(" ", named)
+                            + " Make the file agree with them, or export the table again.")
+                    .with("conflicting_rows", conflicts)
+                    .with("conflicts", listed);
+        }
+        return node.compute(entries::toRun);
+    }
+
+    private Map<Key, HandEdits.Change> sorted() {
+        if (table.base().version() > base
+                && table.base().content() instanceof Base.Live live
+                && !live.renames().isEmpty()) {
+            throw conflict("Columns were renamed after version " + base + ". Export the table again.");
+        }
+        int[] lost = IntStream.range(0, edits.columns().size())
+                .filter(cell -> Schema.indexOf(columns, edits.columns().get(cell)) < 0)
+                .toArray();
+        Map<Key, HandEdits.Change> changes = new TreeMap<>();
+        for (HandEdits.Change change : edits.changes()) {
+            for (int cell : lost) {
+                String was = change.before() == null ? "" : change.before().get(cell);
+                if (change.after() != null && !change.after().get(cell).equals(was)) {
+                    throw conflict("The file changes the column "
+                            + Problem.quote(edits.columns().get(cell)) + ", which was removed after version " + base
+                            + ". Export the table again.");
+                }
+            }
+            changes.put(Key.of(table.hash(), change.key().getBytes(UTF_8)), change);
+        }
+        return changes;
+    }
+
+    private void enter(Key key, HandEdits.Change change, @Nullable Value held, byte @Nullable [] stored) {
+        long version = table.version() + 1;
+        Row file = Row.decode(stored, columns.size());
+        Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
+        Row row = entry.over(file);
+        List<String> now = row == null ? null : row.texts();
+        List<String> before = inColumns(change.before(), null);
+        List<String> after = inColumns(change.after(), now);
+        Map<Integer, byte[]> patch = new HashMap<>();
+        List<Integer> contested = new ArrayList<>();
+        for (int cell = 0; cell < columns.size(); cell++) {
+            String mine = cellOf(after, cell);
+            String theirs = cellOf(now, cell);
+            if (Objects.equals(mine, cellOf(before, cell)) || (mine != null && sources[cell] < 0)) {
+                continue;
+            }
+            boolean isEditedLater = Math.max(entry.cellVersions()[cell], entry.rowEditedAt()) > base;
+            if (isEditedLater && !Objects.equals(theirs, mine) && !Objects.equals(theirs, cellOf(before, cell))) {
+                contested.add(cell);
+            }
+            if (mine != null) {
+                patch.put(cell, mine.getBytes(UTF_8));
+            }
+        }
+        if (!contested.isEmpty()) {
+            note(change.key(), contested, now, after);
+        } else if (after == null) {
+            long since = entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version;
+            entries.add(key, Entry.delete(version, since, columns.size()));
+        } else {
+            // A row that a later upload took out comes back whole, since no upload drops an edit.
+            add(
+                    key,
+                    before == null || now == null ? Entry.put(version, Row.of(after)) : entry.patch(version, patch),
+                    file);
+        }
+    }
+
+    private void add(Key key, Entry entry, @Nullable Row file) {
+        if (key.bytes().length + Objects.requireNonNull(entry.over(file)).bytes() > Limits.ROW_BYTES) {
+            throw conflict("With its later changes, row " + Problem.quote(key.text()) + " would have more than "
+                    + Limits.ROW_BYTES + " bytes. Shorten it in the file.");
+        }
+        entries.add(key, entry);
+    }
+
+    /** The columns that the file lacks are taken from {@code others}, or else are empty. */
+    private @Nullable List<String> inColumns(@Nullable List<String> cells, @Nullable List<String> others) {
+        return cells == null
+                ? null
+                : IntStream.range(0, sources.length)
+                        .mapToObj(cell ->
+                                sources[cell] >= 0 ? cells.get(sources[cell]) : others == null ? "" : others.get(cell))
+                        .toList();
+    }
+
+    private void note(String key, List<Integer> cells, @Nullable List<String> now, @Nullable List<String> after) {
+        conflicts++;
+        int first = cells.getFirst();
+        if (named.size() < NAMED_CONFLICTS) {
+            named.add("Row " + Problem.quote(key) + ", column " + Problem.quote(columns.get(first)) + ": the table has "
+                    + describe(now, first) + ", and the file " + describe(after, first) + ".");
+        }
+        if (listed.size() == LISTED_CONFLICTS) {
+            return;
+        }
+        Map<String, Object> conflict = new LinkedHashMap<>();
+        conflict.put("key", key);
+        conflict.put("columns", cells.stream().map(columns::get).toList());
+        conflict.put("row", now == null ? null : table.schema().named(key, now));
+        conflict.put("file_row", after == null ? null : table.schema().named(key, after));
+        int bytes = conflict.toString().length();
+        if (listedBytes + bytes <= LISTED_BYTES) {
+            listedBytes += bytes;
+            listed.add(conflict);
+        }
+    }
+
+    private static String describe(@Nullable List<String> row, int cell) {
+        return row == null ? "no row" : Problem.quote(row.get(cell));
+    }
+
+    private static @Nullable String cellOf(@Nullable List<String> row, int cell) {
+        return row == null ? null : row.get(cell);
+    }
+
+    private AlmanacException conflict(String message) {
+        return ErrorCode.CONFLICT.because(message).with("version", table.version());
+    }
+}

@@ -1,0 +1,124 @@
+package almanac.engine.upload;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
+import almanac.engine.Node;
+import almanac.engine.commit.Outcome;
+import almanac.engine.history.History;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.rewrite.HandEditing;
+import almanac.engine.rewrite.HandEdits;
+import almanac.engine.rewrite.Rebased;
+import almanac.engine.rewrite.Replacement;
+import almanac.engine.storage.LocalTables;
+import almanac.format.FileChanges;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that is to be saved as edits, compared with the version that it was made from.
+ *
+ * @param key the name of its key column
+ * @param rows its distinct keys
+ */
+public record ChangedExport(String key, HandEdits edits, long rows, long bytes, Preview preview) {
+    /** Throws the refusal, if there is one, that follows from the base and the file alone. Tasks only. */
+    static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement file) {
+        Gathered gathered = new Gathered(file.schema().cellNames());
+        Preview preview;
+        try (History.Pinned base = new History(node).pin(upload.table(), upload.base())) {
+            if (!base.table().schema().hasShapeOf(file.schema())) {
+                throw upload.mismatch(base.table().schema(), file.schema().columns());
+            }
+            preview = node.damage()
+                    .explaining(
+                            upload.table(), () -> Comparison.of(node, local, base.table(), file, List.of(), gathered));
+        }
+        ChangedExport export = new ChangedExport(
+                file.schema().key(),
+                new HandEdits(gathered.columns, gathered.changes),
+                file.file().rows(),
+                gathered.bytes,
+                preview);
+        upload.checkRows(export.baseRows(), file.file());
+        gathered.checkLimits(preview);
+        return export;
+    }
+
+    /** Those of the table's next version. Throws the refusal, if there is one. */
+    public Run entries(Node node, Upload upload, Table table, Lane lane) {
+        upload.check(table);
+        if (!Schema.fold(table.schema().key()).equals(Schema.fold(key))) {
+            throw Upload.conflict(table, "The table has another key column by now. Export it again.");
+        }
+        return new HandEditing(node, upload.table(), table, upload.base(), edits).run(lane);
+    }
+
+    /** The table is the one that it has made, or for a dry run the one that it was tried on. */
+    public Outcome.Ended end(Upload upload, Table table, @Nullable String digest) {
+        boolean isDry = upload.options().dryRun();
+        UploadResult result = new UploadResult(
+                upload.id(),
+                table.version(),
+                upload.base(),
+                false,
+                rows,
+                baseRows(),
+                table.schema(),
+                Rebased.Counts.ZERO,
+                new FileChanges(preview.added(), preview.changed(), preview.removed()),
+                isDry ? preview : null,
+                RuleOptions.Mode.EDITS);
+        Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
+        return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
+    }
+
+    private long baseRows() {
+        return rows - preview.added() + preview.removed();
+    }
+
+    /** It stops at the limits, and leaves the refusal until the guards have had their say. */
+    private static final class Gathered implements Comparison.Listener {
+        final List<String> columns;
+        final List<HandEdits.Change> changes = new ArrayList<>();
+        long bytes;
+
+        Gathered(List<String> columns) {
+            this.columns = columns;
+        }
+
+        @Override
+        public synchronized void differs(Preview.Sample row, int rowBytes) {
+            bytes += rowBytes;
+            if (changes.size() < Limits.HAND_EDITED_ROWS && bytes <= Limits.JSON_BYTES) {
+                changes.add(new HandEdits.Change(row.key(), cellsOf(row.before()), cellsOf(row.after())));
+            }
+        }
+
+        void checkLimits(Preview all) {
+            long count = all.added() + all.changed() + all.removed();
+            if (count > changes.size()) {
+                throw ErrorCode.TOO_LARGE.because(
+                        "The file differs from its base in " + count + " rows. As edits, at most "
+                                + Limits.HAND_EDITED_ROWS + " rows and " + (Limits.JSON_BYTES >> 20)
+                                + " MiB may, old and new together. Upload it with its base alone, so that it replaces the table.");
+            }
+        }
+
+        private @Nullable List<String> cellsOf(@Nullable Map<String, String> row) {
+            if (row == null) {
+                return null;
+            }
+            List<String> names = List.copyOf(row.keySet());
+            List<String> values = List.copyOf(row.values());
+            return columns.stream()
+                    .map(column -> values.get(Schema.indexOf(names, column)))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package almanac.engine.simulation;
+
+import almanac.engine.commit.Edit;
+import almanac.format.FileChanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** What a file that is saved as edits does to a table, by the documented rules. */
+final class HandEdited {
+    final List<Batch.Step> steps = new ArrayList<>();
+    final FileChanges changes;
+
+    /** Whether a place that the file changes has a third value by now. */
+    boolean isContested;
+
+    HandEdited(Model base, Model file, Model now) {
+        changes = Replaced.changes(base.rows(), file.rows());
+        Set<String> keys = new TreeSet<>(base.rows().keySet());
+        keys.addAll(file.rows().keySet());
+        for (String key : keys) {
+            Map<String, String> before = base.rows().get(key);
+            Map<String, String> after = file.rows().get(key);
+            if (!Objects.equals(before, after)) {
+                steps.add(new Batch.Step(edit(key, before, after, now), null));
+            }
+        }
+    }
+
+    private Edit edit(String key, Map<String, String> before, Map<String, String> after, Model table) {
+        Map<String, String> now = table.rows().get(key);
+        Map<String, String> patch = new TreeMap<>();
+        for (String column : after == null ? table.columns() : after.keySet()) {
+            String was = before == null ? null : before.getOrDefault(column, "");
+            String mine = after == null ? null : after.get(column);
+            String theirs = now == null ? null : now.get(column);
+            if (!Objects.equals(was, mine) && table.columns().contains(column)) {
+                isContested |= !Objects.equals(theirs, was) && !Objects.equals(theirs, mine);
+                patch.put(column, mine);
+            }
+        }
+        if (after == null) {
+            return Edit.of(Edit.Op.DELETE, key, Map.of());
+        }
+        Map<String, String> whole = new TreeMap<>(Objects.requireNonNullElse(now, Map.of()));
+        whole.putAll(after);
+        return before == null || now == null
+                ? Edit.of(Edit.Op.PUT, key, Model.project(whole, table.columns()))
+                : Edit.of(Edit.Op.PATCH, key, patch);
+    }
+}

@@ -1,0 +1,83 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.upload.UploadResult;
+import almanac.format.FileChanges;
+import org.junit.jupiter.api.Test;
+
+/** Exports that were changed by hand, and come back as edits. */
+class HandEditsTest {
+    private static final String[] FILE = {"id,a,b", "k1,1,1", "k2,2,2", "k3,3,3"};
+
+    @Test
+    void changesOutlastTheNextFileAndLaterWritesStay() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.patch("k1", "b=colleague");
+            scene.replace("", "id,a,b", "k1,1,1", "k2,2,2", "k3,3,later");
+
+            UploadResult result = scene.replace(asEdits, "id,b,a", "k1,1,mine", "k3,3,3", "k4,4,4");
+
+            assertThat(result.changes()).isEqualTo(new FileChanges(1, 1, 1));
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,colleague", "k3,3,later", "k4,4,4");
+            scene.replace("", FILE);
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,colleague", "k3,3,3", "k4,4,4");
+        });
+    }
+
+    @Test
+    void conflictNamesTheRowAndBothValuesAndWritesNothing() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.patch("k1", "a=theirs");
+            scene.patch("k2", "a=same");
+
+            assertThatExceptionOfType(AlmanacException.class)
+                    .isThrownBy(() -> scene.replace(asEdits, "id,a,b", "k1,mine,1", "k2,same,2", "k3,new,3"))
+                    .withMessageContaining("1 row. Row 'k1', column 'a': the table has 'theirs', and the file 'mine'.");
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,theirs,1", "k2,same,2", "k3,3,3");
+        });
+    }
+
+    @Test
+    void unchangedExportMakesNoVersionAndHasNothingToUndo() {
+        Scene.nightly(scene -> {
+            long base = scene.replace("", FILE).version();
+
+            UploadResult result = scene.replace("mode=edits&base=" + base, FILE);
+
+            assertThat(result.version()).isEqualTo(base);
+            assertRefused(ErrorCode.CONFLICT, () -> scene.undo(result));
+        });
+    }
+
+    @Test
+    void undoLeavesTheRenamesOfAnEarlierUpload() {
+        Scene.nightly(scene -> {
+            scene.replace("", FILE);
+            long base = scene.replace("rename=a:c", "id,c,b", "k1,1,1").version();
+            UploadResult result = scene.replace("mode=edits&base=" + base, "id,c,b", "k1,mine,1");
+            scene.put("k2", "c=later");
+
+            scene.undo(result);
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,1,1", "k2,later,");
+        });
+    }
+
+    @Test
+    void halfAnExportIsHeldBack() {
+        Scene.nightly(scene -> {
+            long base = scene.replace("", file(200, "x")).version();
+
+            assertRefused(ErrorCode.TOO_FEW_ROWS, () -> scene.replace("mode=edits&base=" + base, file(99, "x")));
+        });
+    }
+}
