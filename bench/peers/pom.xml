@@ -10,5 +10,6 @@
   <dependencies>
     <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.8.1</version><classifier>linux64</classifier></dependency>
     <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version></dependency>
+    <dependency><groupId>com.netflix.hollow</groupId><artifactId>hollow</artifactId><version>7.14.23</version></dependency>
   </dependencies>
 </project>

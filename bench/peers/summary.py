@@ -20,7 +20,7 @@ for (comparison, figure), sides in results.items():
     if "almanac" not in sides or len(sides) == 1:
         continue
     ours = statistics.median(sides["almanac"])
-    less_is_better = figure in ("load_seconds", "bytes_per_row")
+    less_is_better = figure in ("load_seconds", "bytes_per_row", "replace_live_seconds", "night_copy_fetched_bytes")
     for side, values in sides.items():
         median = statistics.median(values)
         lead = "" if side == "almanac" else f"{median / ours if less_is_better else ours / median:.2f}x"

@@ -3,6 +3,7 @@ package almanac.cli.bench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,6 +38,13 @@ final class CsvCommand implements Callable<Integer> {
             description = "With --changed, the night whose file to write. Default: 1, since 0 is the first file.")
     int night = 1;
 
+    @Option(
+            names = "--shape",
+            paramLabel = "SHAPE",
+            description = "Write the rows in another shape: ${COMPLETION-CANDIDATES}.")
+    @Nullable
+    CsvShape shape;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     CommandSpec spec;
@@ -50,8 +58,13 @@ final class CsvCommand implements Callable<Integer> {
         Nights nights = changes.nights(night, rows, spec.commandLine());
         Dataset dataset =
                 new Dataset(seed, "bench", Dataset.Shape.oneTable(rows, 0).with(nights));
-        new CsvFile(dataset, Dataset.HOT, nights == null ? 0 : night)
-                .write(file, Runtime.getRuntime().availableProcessors());
+        int number = nights == null ? 0 : night;
+        if (shape == null) {
+            new CsvFile(dataset, Dataset.HOT, number)
+                    .write(file, Runtime.getRuntime().availableProcessors());
+        } else {
+            shape.write(dataset, number, file);
+        }
         return 0;
     }
 }

@@ -58,6 +58,7 @@ final class NightLog {
     }
 
     void conclude() {
+        report.figure("night_copy_fetched_bytes", all(Night::fetched).sum() / nights.size());
         report.figure("night_store_written_percent", 100 * all(Night::written).sum() / nights.size() / load.written());
         report.figure("night_copy_fetched_percent", 100 * all(Night::fetched).sum() / nights.size() / load.fetched());
         report.figure(
