@@ -1,5 +1,6 @@
 package almanac.engine.storage;
 
+import java.util.concurrent.CancellationException;
 import almanac.engine.port.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,7 +43,16 @@ final class Shared<K, V> {
         return entry.value;
     }
 
-    /** Null unless it is open now. */
+    /** Closes what may be damaged, so that the next user opens it anew. Its present users still release it. */
+void discard(K key) {
+Open<V> entry = open.get(key);
+if (entry != null && entry.value.state() == Future.State.SUCCESS) {
+open.put(key, new Open<>(CompletableFuture.failedFuture(new CancellationException()), entry.users));
+close.accept(key, entry.value.resultNow());
+}
+}
+
+/** Null unless it is open now. */
     @Nullable
     V peek(K key) {
         Open<V> entry = open.get(key);

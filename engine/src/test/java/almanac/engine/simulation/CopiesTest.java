@@ -1,5 +1,8 @@
 package almanac.engine.simulation;
 
+import almanac.engine.port.Encoding;
+import almanac.engine.Caller;
+import almanac.engine.port.Body;
 import static almanac.engine.simulation.Scene.SHORT_HISTORY_MILLIS;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
@@ -81,6 +84,27 @@ class CopiesTest {
     }
 
     @Test
+void hashesThatAreDamagedWhileStagedAreMadeAgain() {
+Scene.large(scene -> {
+Machine damaged = scene.cluster.machine("serve-1");
+scene.replace("", "id,a", "k0,first");
+Ask ask = scene.upload(TABLE, "", file(40, "a value that fills the file"));
+Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options())).upload();
+scene.call(engine -> engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, body, Encoding.PLAIN));
+scene.outside.sleep(500);
+for (int count = 0; count < 200; count++) {
+damaged.disk.rotOne();
+}
+
+long version = scene.call(engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1)).version();
+
+Keys one = Keys.of(List.of("k1"));
+scene.cluster.within(5000, "it has the file", () -> damaged.engine.lookups().tryHere(TABLE, one, version) != null);
+});
+}
+
+@Test
     void copyKilledInMidDownloadFetchesOnlyTheRest() {
         Scene.large(scene -> {
             Machine killed = scene.cluster.machine("serve-1");
