@@ -424,11 +424,41 @@ describe("the web page", { timeout: 600_000 }, () => {
     await openTable();
     await colleagueSets("web-1", { tier: "later" });
     await dropFile(`${name}.v1.csv`, HOSTS.replace("bronze", "tin"));
+    await see("What will change");
+    await page.getByLabel("All of the table's rows").check();
+    await button("Preview changes").click();
     await button("Keep those edits on top").click();
     assert.equal(await page.getByLabel("Base version").inputValue(), "1");
     await button(`Replace ${name}`).click();
     await page.getByRole("row", { name: "rebased web-1" }).waitFor();
     assert.deepEqual(await storedRows(), ["web-1,core,later", "web-2,core,silver", "web-3,search,tin"]);
+  });
+
+  it("saves its own export as edits, and shows both values of a conflict", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "theirs" });
+    await dropFile(`old-${name}.v1.csv`, HOSTS);
+    await button(`Replace ${name}`).waitFor();
+    await dropFile(`${name}.v1 edited.csv`, HOSTS.replace("gold", "mine"));
+    await page.getByRole("row", { name: /both changed it web-1 core theirs mine/ }).waitFor();
+    await dropFile(`${name}.v1 edited.csv`, HOSTS.replace("bronze", "tin"));
+    await button(`Save as edits of ${name}`).click();
+    await see("Rows against version 1: 0 added, 1 changed, 0 removed.");
+    assert.deepEqual(await storedRows(), ["web-1,core,theirs", "web-2,core,silver", "web-3,search,tin"]);
+  });
+
+  it("merges a file of changed rows, and counts them in the history", async () => {
+    await openTable();
+    await dropFile("changes.csv", "host,team,tier,gone\nweb-1,,,true\nweb-4,core,tin,\n");
+    await see("The upload stopped");
+    await page.getByLabel("Only the rows that changed").check();
+    await page.getByLabel("Column that marks deleted rows").fill("gone");
+    await button("Preview changes").click();
+    await button(`Merge into ${name}`).click();
+    await see("Merged the file as version 2");
+    assert.deepEqual(await storedRows(), ["web-2,core,silver", "web-3,search,bronze", "web-4,core,tin"]);
+    await tab("History");
+    await see("3 rows: 1 added, 0 changed, 1 removed");
   });
 
   it("overwrites only the edits that its preview counted", async () => {

@@ -27,11 +27,14 @@ export function acceptDrops(take, invitation, signal) {
 }
 
 /**
- * The version in an export's name, also once a browser has numbered it: `prices.v455 (1).csv`.
+ * The version in the name of this table's export, also once it is `prices.v455 (1).csv` or `prices.v455 edited.csv`.
+ * Another table's export carries a version that means nothing here.
  * @param {File} file
+ * @param {import("./table.js").Table} table
  */
-export function exportedVersion(file) {
-  return /\.v(\d+)(?: ?\(\d+\))?\.csv(?:\.gz|\.zst)?$/i.exec(file.name)?.[1];
+export function exportedVersion(file, table) {
+  const [, name, version] = /^(.*)\.v(\d+)/.exec(file.name) ?? [];
+  return table.description && name === table.name && Number(version) <= table.version ? version : undefined;
 }
 
 /** @param {Blob} file */

@@ -8,7 +8,7 @@ import { offerExport } from "./export.js";
 import { count, time } from "./format.js";
 import { restoreVersion, undoUpload } from "./restore.js";
 import { mayWrite } from "./session.js";
-import { editsReport } from "./upload-report.js";
+import { changesText, editsReport } from "./upload-report.js";
 
 const COMMITS_PER_PAGE = 50;
 const MAX_CHANGES_SHOWN = 200;
@@ -109,8 +109,10 @@ export function historyTab(table, signal) {
 }
 
 /** @param {Commit} commit */
-function rowsOf({ kind, inserts, deletes, rows }) {
-  if (kind === "replace" || kind === "restore") return count(rows, "row");
+function rowsOf(commit) {
+  const { kind, inserts, deletes, rows } = commit;
+  const changes = changesText(commit);
+  if (kind === "replace" || kind === "restore") return count(rows, "row") + (changes ? `: ${changes}` : "");
   return [inserts > 0 && `${count(inserts, "row")} written`, deletes > 0 && `${count(deletes, "row")} deleted`]
     .filter(Boolean)
     .join(", ");

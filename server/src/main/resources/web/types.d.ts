@@ -8,6 +8,8 @@ interface Problem {
   code: string;
   message: string;
   line?: number;
+  conflicting_rows?: number;
+  conflicts?: { key: string; row: Row | null; file_row: Row | null }[];
 }
 
 interface Grant {
@@ -34,7 +36,13 @@ interface RowPage {
   next_cursor: string | null;
 }
 
-interface Commit {
+interface FileChanges {
+  added?: number;
+  changed?: number;
+  removed?: number;
+}
+
+interface Commit extends FileChanges {
   version: number;
   time: string;
   kind: "create" | "edit" | "replace" | "restore" | "drop" | "recover";
@@ -52,7 +60,8 @@ interface RowChange {
   after: Row | null;
 }
 
-interface UploadResult {
+interface UploadResult extends FileChanges {
+  mode?: "merge" | "edits";
   upload: string;
   version: number;
   base: number;

@@ -8,6 +8,14 @@ import { Renames } from "./renames.js";
 export const ON_CLASH = { edit: "Keep the edit", file: "Take the file's value", refuse: "Refuse the upload" };
 
 export class UploadOptions {
+  #whole = element("input", { type: "radio", name: "mode" });
+  #merge = element("input", { type: "radio", name: "mode" });
+  #asEdits = element("input", { type: "radio", name: "mode" });
+  #deleteColumn = element("input", { placeholder: "None", spellcheck: false });
+  #exported = element("input", { type: "number", min: "1", required: true });
+  #mergeFields = element("fieldset", "fields indented", field("Column that marks deleted rows", this.#deleteColumn));
+  #exportFields = element("fieldset", "fields indented", field("Exported version", this.#exported));
+  #edits = element("fieldset", "stack");
   #keep = element("input", { type: "radio", name: "edits" });
   #overwrite = element("input", { type: "radio", name: "edits" });
   #fromBase = element("input", { type: "radio", name: "edits" });
@@ -44,19 +52,30 @@ export class UploadOptions {
   constructor(table, file) {
     const { description } = table;
     const controls = this.#controls;
-    const exported = exportedVersion(file);
-    this.#base.value = exported ?? "";
+    const exported = exportedVersion(file, table);
+    this.#base.value = this.#exported.value = exported ?? "";
     this.#renames = new Renames(description?.columns ?? []);
     controls.on_clash.value = description?.settings.on_clash ?? "edit";
     this.#shrinksByDefault = controls.allow_shrink.checked = description?.settings.allow_shrink ?? false;
-    // Another table's export carries a version that means nothing here.
-    const isOwnExport = description && exported && file.name.includes(table.name);
     const usual = description?.settings.overwrite_edits ? this.#overwrite : this.#keep;
-    (isOwnExport ? this.#fromBase : usual).checked = true;
+    (exported ? this.#fromBase : usual).checked = true;
+    (exported ? this.#asEdits : this.#whole).checked = true;
 
-    const edits = element(
+    const modes = element(
       "fieldset",
       { className: "stack", hidden: !description },
+      element("legend", {}, "What the file holds"),
+      choice(this.#whole, "All of the table's rows", "It replaces the last file."),
+      choice(this.#merge, "Only the rows that changed", "They are merged into the last file, and the others stay."),
+      this.#mergeFields,
+      choice(
+        this.#asEdits,
+        "An export that was changed by hand",
+        "The changes are saved as edits, so they outlast the next file. What others changed since stays.",
+      ),
+      this.#exportFields,
+    );
+    this.#edits.append(
       element("legend", {}, "Rows that were edited by hand"),
       choice(this.#keep, "Keep the edits", "The file may be older than they are."),
       this.#clashFields,
@@ -90,7 +109,8 @@ export class UploadOptions {
       ),
     );
     this.#more.open = !description;
-    this.view.append(edits, this.#more, this.#reading);
+    modes.append(this.#edits);
+    this.view.append(modes, this.#more, this.#reading);
     this.view.onchange = () => this.#showChosenFields();
     this.#showChosenFields();
   }
@@ -98,6 +118,9 @@ export class UploadOptions {
   #showChosenFields() {
     this.#baseFields.hidden = this.#baseFields.disabled = !this.#fromBase.checked;
     this.#clashFields.hidden = !this.#keep.checked;
+    this.#mergeFields.hidden = !this.#merge.checked;
+    this.#exportFields.hidden = this.#exportFields.disabled = !this.#asEdits.checked;
+    this.#edits.hidden = this.#edits.disabled = this.#asEdits.checked;
   }
 
   /** @returns {Query} */
@@ -117,6 +140,14 @@ export class UploadOptions {
       allow_shrink: shrinks === this.#shrinksByDefault ? null : shrinks,
       on_clash: this.#keep.checked ? this.#controls.on_clash.value : null,
       rename: this.#renames.read(),
+      ...(this.#merge.checked && { mode: "merge", delete_column: this.#deleteColumn.value.trim() }),
+      ...(this.#asEdits.checked && {
+        as_edits: true,
+        base: this.#exported.value,
+        overwrite_edits: null,
+        on_conflict: null,
+        on_clash: null,
+      }),
     };
   }
 

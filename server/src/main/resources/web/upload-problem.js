@@ -1,9 +1,10 @@
 // Why an upload failed: the cause, the line, and a button for each option that may settle it.
 
 import { ApiError } from "./api.js";
-import { button, element, messageOf } from "./dom.js";
+import { changesTable } from "./changes.js";
+import { badge, button, element, messageOf } from "./dom.js";
 import { lineOf } from "./files.js";
-import { brief, number } from "./format.js";
+import { brief, count, number } from "./format.js";
 
 /** Offered when the server's message names the option. */
 const REMEDIES = [
@@ -58,6 +59,26 @@ async function separatorRemedies(file, options) {
     : found.map(([name]) => ["delimiter", name, `Split at ${name}s`]);
 }
 
+/** @param {Problem} problem */
+function conflictNote({ conflicts = [], conflicting_rows: rows = 0 }) {
+  const changes = conflicts.map(({ key, row, file_row }) => ({ key, before: row, after: file_row }));
+  const labels = changes.map(({ before, after }) =>
+    badge(before ? (after ? "both changed it" : "you deleted it") : "they deleted it", "warn"),
+  );
+  return element(
+    "div",
+    { className: "note bad stack", role: "alert" },
+    element("h2", {}, `Someone else has changed ${count(rows, "row")} that you changed too`),
+    element(
+      "p",
+      {},
+      "Nothing was saved. Their values are struck through, and yours follow. Make your file agree with theirs, or export the table again.",
+    ),
+    changesTable(changes, { labels }),
+    changes.length < rows && element("p", "muted", `These are ${number(changes.length)} of them.`),
+  );
+}
+
 /**
  * @param {unknown} error
  * @param {File} file
@@ -70,12 +91,13 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
     const message = "The file has changed or moved since you chose it. Choose it again.";
     return element("p", { className: "note bad", role: "alert" }, message);
   }
+  if (error instanceof ApiError && error.problem.conflicts?.length) return conflictNote(error.problem);
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };
   const message = messageOf(error);
   const remedies = [...spelledRemedies(message), ...REMEDIES, ...(await separatorRemedies(file, options))].filter(
     ([option, value]) => message.includes(`${option}=`) && options[option] !== value,
   );
-  if (options.base && ["conflict", "invalid_base", "version_expired"].includes(code)) {
+  if (options.base && !options.as_edits && ["conflict", "invalid_base", "version_expired"].includes(code)) {
     remedies.push(["base", "", "Upload without a base"]);
   }
   const buttons = [

@@ -30,6 +30,34 @@ function editCounts({ rebased_edits: rebased, kept_edits: kept, overwritten_edit
   return items.length > 0 && element("ul", { className: "fates", ariaLabel: "Edited rows" }, ...items);
 }
 
+/** @param {UploadResult} result */
+export function savedNothing({ mode, added, changed, removed }) {
+  return mode === "edits" && !added && !changed && !removed;
+}
+
+/** @param {UploadResult} result */
+export function summaryOf(result) {
+  const { mode, rows, base, version } = result;
+  if (savedNothing(result)) return `The file is the same as version ${base}, so nothing was saved`;
+  if (mode === "edits") return `Saved the changes as version ${version}`;
+  return `${mode === "merge" ? "Merged the file" : `Uploaded ${count(rows, "row")}`} as version ${version}`;
+}
+
+/**
+ * Null unless the file was compared.
+ * @param {FileChanges} changes
+ */
+export function changesText({ added, changed = 0, removed = 0 }) {
+  return added === undefined ? null : `${number(added)} added, ${number(changed)} changed, ${number(removed)} removed`;
+}
+
+/** @param {UploadResult} result */
+export function changesNote(result) {
+  const text = changesText(result);
+  const against = result.mode === "edits" ? `version ${result.base}` : "the previous file";
+  return text && !result.created ? element("p", "note", `Rows against ${against}: ${text}.`) : null;
+}
+
 /**
  * How the file's top was read, which for a new table nothing else has checked.
  * @param {UploadResult} result
@@ -84,7 +112,7 @@ export function previewReport(preview, order) {
     element(
       "div",
       "tiles",
-      tile(number(rows), "in the file"),
+      tile(number(rows), preview.mode === "merge" ? "in the merged file" : "in the file"),
       tile(number(added), "added", added ? "good" : ""),
       tile(number(changed), "changed", changed ? "warn" : ""),
       tile(number(removed), "removed", removed ? "bad" : ""),

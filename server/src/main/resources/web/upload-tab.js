@@ -2,12 +2,20 @@
 
 import { toast, toastError } from "./dialogs.js";
 import { button, element, fill, form } from "./dom.js";
-import { bytes, count } from "./format.js";
+import { bytes } from "./format.js";
 import { undoUpload } from "./restore.js";
 import { guardAgainstLeaving } from "./session.js";
 import { UploadOptions } from "./upload-options.js";
 import { uploadProblem } from "./upload-problem.js";
-import { clashNote, editsReport, previewReport, shapeNote } from "./upload-report.js";
+import {
+  changesNote,
+  clashNote,
+  editsReport,
+  previewReport,
+  savedNothing,
+  shapeNote,
+  summaryOf,
+} from "./upload-report.js";
 import { runUpload } from "./upload-run.js";
 
 /** A preview sends the whole file, so above this size it waits to be asked for. */
@@ -116,7 +124,8 @@ class FileUpload {
     if (!preview) return;
     // The user agrees to overwrite the edits that the preview counted, and none made after it.
     const agreed = options.overwrite_edits ? { ...options, base: preview.base, on_conflict: "rebase" } : options;
-    const label = this.#table.description ? `Replace ${this.#table.name}` : `Create ${this.#table.name}`;
+    const verb = options.as_edits ? "Save as edits of" : options.mode === "merge" ? "Merge into" : "Replace";
+    const label = `${this.#table.description ? verb : "Create"} ${this.#table.name}`;
     const actions = element(
       "div",
       "actions",
@@ -147,7 +156,7 @@ class FileUpload {
     table.saw(result.version);
     table.refresh();
     this.#options.view.hidden = true;
-    const summary = `Uploaded ${count(result.rows, "row")} as version ${result.version}`;
+    const summary = summaryOf(result);
     const undo = button("Undo this upload", async () => {
       if (!(await undoUpload(table, result.upload, result.version))) return;
       this.#options.view.hidden = false;
@@ -162,15 +171,16 @@ class FileUpload {
     const actions = element(
       "div",
       "actions",
-      undo,
+      !savedNothing(result) && undo,
       element("a", { href: table.link("rows"), className: "button primary" }, "See the rows"),
     );
     fill(
       this.#stage,
       element("div", "heading", element("h2", "done", summary), actions),
       shapeNote(result),
+      changesNote(result),
       clashes,
-      editsReport(table, result),
+      !options.as_edits && editsReport(table, result),
     );
     if (!this.view.isConnected) toast(`${table.name}: ${summary}`);
   }

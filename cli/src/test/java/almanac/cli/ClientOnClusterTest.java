@@ -106,6 +106,20 @@ class ClientOnClusterTest {
     }
 
     @Test
+    void mergeInPartsKeepsTheOtherRowsAndIsCounted() {
+        Table table = prices("merged");
+        Upload upload = table.openMerge(UploadOptions.DEFAULT.deleteColumn("gone"));
+        upload.putPart(1, Csv.of("sku,price,gone\nc,3,\n"));
+        upload.putPart(2, Csv.of("gone,sku,price\n1,b,\n"));
+
+        assertThat(upload.commit(2).removed()).isOne();
+
+        assertThat(table.history(Paging.FIRST).all().findFirst().orElseThrow().added())
+                .isOne();
+        assertThat(table.rows(Paging.FIRST).all().map(row -> row.get("sku"))).containsExactlyInAnyOrder("007", "c");
+    }
+
+    @Test
     void anyKeyComesBackAsGivenOverHttpAndResp() {
         Table table = almanac.table("acme/keys");
         table.create("key", List.of("key", "value"));

@@ -7,6 +7,7 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Edit;
 import almanac.client.Table;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
@@ -145,7 +146,7 @@ class CommandsTest {
     }
 
     @Test
-    void anExportsNameOffersItsBase() throws Exception {
+    void anExportIsOfferedAsEditsOfItsOwnTableOnly() throws Exception {
         almanac.write("trip.csv", "sku,price\na,1\n");
         long version = almanac.ok("upload acme/trip trip.csv --json")
                 .json()
@@ -159,6 +160,24 @@ class CommandsTest {
         almanac.ok("put acme/trip b price=2");
         assertThat(almanac.ok("upload acme/trip --dry-run " + file).err()).contains("--base " + version);
         almanac.run("upload acme/trip " + file + " --base " + version).expect(Exit.CONFLICT);
+
+        String edited = "trip.v" + version + " edited.csv";
+        almanac.write(edited, "sku,price\na,5\n");
+        assertThat(almanac.ok("upload acme/trip --dry-run '" + edited + "'").err())
+                .contains("--as-edits");
+        for (String other : List.of("old-trip.v1.csv", "trip.v1.v1.csv", "trip.v999.csv")) {
+            almanac.write(other, "sku,price\na,5\n");
+            assertThat(almanac.ok("upload acme/trip --dry-run " + other).err()).doesNotContain("--as-edits");
+        }
+        assertThat(almanac.ok("upload acme/trip '" + edited + "' --as-edits --base " + version)
+                        .out())
+                .contains("Saved as edits of acme/trip: 0 rows added, 1 changed, 0 removed");
+
+        almanac.write("changes.csv", "sku,price,gone\nc,3,\n");
+        assertThat(almanac.ok("upload acme/trip changes.csv --merge --delete-column gone")
+                        .out())
+                .contains("Merged into acme/trip: 2 rows", "1 row added, 0 changed, 0 removed");
+        assertThat(almanac.ok("get acme/trip a b c --column price").out()).isEqualTo("5\n2\n3\n");
     }
 
     @Test

@@ -39,6 +39,23 @@ public record HistoryEntry(JsonNode json) implements Reply {
         return json.path("rows").asLong(0);
     }
 
+    /** Whether its file was compared with the previous one, which gives {@link #added}, {@link #changed} and {@link #removed}. */
+    public boolean hasChanges() {
+        return json.has("added");
+    }
+
+    public long added() {
+        return json.path("added").asLong(0);
+    }
+
+    public long changed() {
+        return json.path("changed").asLong(0);
+    }
+
+    public long removed() {
+        return json.path("removed").asLong(0);
+    }
+
     public Optional<String> upload() {
         return json.path("upload").stringValueOpt();
     }

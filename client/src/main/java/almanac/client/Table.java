@@ -138,8 +138,21 @@ public final class Table {
     }
 
     public UploadResult replace(Csv file, UploadOptions options) {
-        return uploaded(transport.upload(
-                options.applyTo(Call.write("POST", path + "/replace")), file, /* mayBraid= */ true, "version"));
+        return inOneRequest("/replace", file, options);
+    }
+
+    /** Puts a file of only the rows that changed into the previous file, in one request. */
+    public UploadResult merge(Csv file) {
+        return merge(file, UploadOptions.DEFAULT);
+    }
+
+    public UploadResult merge(Csv file, UploadOptions options) {
+        return inOneRequest("/merge", file, options);
+    }
+
+    /** As {@link #openUpload}, for a merge. */
+    public Upload openMerge(UploadOptions options) {
+        return openUpload(options.with("mode", "merge"));
     }
 
     /** Opens an upload in parts, and fixes its base. */
@@ -264,6 +277,11 @@ public final class Table {
         UploadResult result = new UploadResult(json);
         seen.saw(name, result.version());
         return result;
+    }
+
+    private UploadResult inOneRequest(String verb, Csv file, UploadOptions options) {
+        return uploaded(transport.upload(
+                options.applyTo(Call.write("POST", path + verb)), file, /* mayBraid= */ true, "version"));
     }
 
     private Call editCall(String method, String target) {

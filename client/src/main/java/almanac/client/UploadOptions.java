@@ -74,6 +74,16 @@ public final class UploadOptions {
         return plus("rename", column + ":" + newName);
     }
 
+    /** For a merge: a row with {@code true} or {@code 1} in this column is taken out. The column is not stored. */
+    public UploadOptions deleteColumn(String column) {
+        return with("delete_column", column);
+    }
+
+    /** The file is an export of that version, changed by hand. What differs is saved as edits. */
+    public UploadOptions asEditsOf(long version) {
+        return base(version).with("as_edits", true);
+    }
+
     /** Whether to only report what would change. */
     public UploadOptions dryRun(boolean dryRun) {
         return with("dry_run", dryRun);

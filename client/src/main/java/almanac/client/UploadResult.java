@@ -18,12 +18,17 @@ public record UploadResult(JsonNode json) implements Reply {
         return count("base");
     }
 
+    /** {@code replace}, {@code merge} or {@code edits}. */
+    public String mode() {
+        return json.path("mode").asString("replace");
+    }
+
     /** Whether it made the table. */
     public boolean created() {
         return json.path("created").asBoolean(false);
     }
 
-    /** The file's distinct keys. */
+    /** The file's distinct keys. For a merge, those of the file that it leaves. */
     public long rows() {
         return count("rows");
     }
@@ -62,17 +67,22 @@ public record UploadResult(JsonNode json) implements Reply {
         return count("overwritten_edits");
     }
 
-    /** Only a dry run counts these. */
+    /**
+     * Whether {@link #added}, {@link #changed} and {@link #removed} were counted: against the table in a dry run, against the
+     * base for a file that is saved as edits, and otherwise against the previous file, if the two were compared.
+     */
+    public boolean hasChanges() {
+        return json.has("added");
+    }
+
     public long added() {
         return count("added");
     }
 
-    /** Only a dry run counts these. */
     public long changed() {
         return count("changed");
     }
 
-    /** Only a dry run counts these. */
     public long removed() {
         return count("removed");
     }

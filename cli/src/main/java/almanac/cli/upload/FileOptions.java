@@ -15,10 +15,25 @@ import picocli.CommandLine.Option;
 final class FileOptions {
     private static final Pattern API_SPELLING = Pattern.compile(
             "(?<= )(base|on_conflict|on_clash|allow_shrink|expect_rows|rename|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key"
-                    + "|columns|skip_lines|comment|escape|quote|trim|report_lines)=");
+                    + "|columns|skip_lines|comment|escape|quote|trim|report_lines|as_edits|delete_column)=");
 
     @Mixin
     BaseOptions base = new BaseOptions();
+
+    @Option(names = "--merge", description = "The file has only the rows that changed. The others stay.")
+    boolean merge;
+
+    @Option(
+            names = "--delete-column",
+            paramLabel = "COLUMN",
+            description = "With --merge: rows with true or 1 in this column are taken out. It is not stored.")
+    @Nullable
+    String deleteColumn;
+
+    @Option(
+            names = "--as-edits",
+            description = "The file is an export of --base, changed by hand. Save what differs as edits.")
+    boolean asEdits;
 
     @Option(names = "--key", paramLabel = "COLUMN", description = "The key column of a new table. Default: the first.")
     @Nullable
@@ -93,6 +108,8 @@ final class FileOptions {
     Map<String, String> query() {
         Map<String, String> query = base.query();
         put(query, "key", key);
+        put(query, "delete_column", deleteColumn);
+        put(query, "as_edits", asEdits ? "true" : null);
         put(query, "overwrite_edits", overwriteEdits);
         put(query, "on_clash", onClash);
         put(query, "allow_shrink", allowShrink);

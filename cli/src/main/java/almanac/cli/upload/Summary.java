@@ -14,10 +14,13 @@ final class Summary {
     private Summary() {}
 
     static String of(TableName table, UploadResult result, long tookNanos) {
+        if (result.mode().equals("edits")) {
+            return ofEdits(table, result);
+        }
         List<String> lines = new ArrayList<>();
         lines.add("%s %s: %s%s, version %d, in %s."
                 .formatted(
-                        result.created() ? "Made" : "Replaced",
+                        result.created() ? "Made" : result.mode().equals("merge") ? "Merged into" : "Replaced",
                         table,
                         count(result.rows(), "row"),
                         result.previousRows() > 0
@@ -25,6 +28,9 @@ final class Summary {
                                 : "",
                         result.version(),
                         Text.duration(tookNanos)));
+        if (result.hasChanges() && !result.created()) {
+            lines.add("Against the previous file: " + changes(result) + ".");
+        }
         if (result.created() && !result.columns().isEmpty()) {
             lines.add(Text.inert(
                     "Key: " + result.keyColumn() + ". Columns: " + String.join(", ", result.columns()) + "."));
@@ -41,9 +47,25 @@ final class Summary {
             lines.addAll(ofClashes(table, result));
         }
         if (!result.created()) {
-            lines.add("To take it back: almanac undo " + table + " " + result.upload());
+            lines.add(undoHint(table, result));
         }
         return String.join("\n", lines);
+    }
+
+    private static String ofEdits(TableName table, UploadResult result) {
+        return result.added() + result.changed() + result.removed() == 0
+                ? "The file is the same as version " + result.base() + ", so nothing was saved."
+                : "Saved as edits of %s: %s, version %d.%n%s"
+                        .formatted(table, changes(result), result.version(), undoHint(table, result));
+    }
+
+    private static String changes(UploadResult result) {
+        return "%s added, %s changed, %s removed"
+                .formatted(count(result.added(), "row"), number(result.changed()), number(result.removed()));
+    }
+
+    private static String undoHint(TableName table, UploadResult result) {
+        return "To take it back: almanac undo " + table + " " + result.upload();
     }
 
     /** The table's setting may have chosen the winner, so the counts tell it: only the file's winning overwrites. */

@@ -7,6 +7,7 @@ import almanac.client.Csv;
 import almanac.client.RefusedException;
 import almanac.client.Table;
 import almanac.client.Upload;
+import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
 import almanac.engine.AlmanacException;
@@ -55,7 +56,8 @@ final class Transfer {
                 case GZIP -> body.gzipped();
                 case ZSTD -> body.zstdCompressed();
             };
-            return table.replace(labelled, options.toClient(query, idempotencyKey));
+            UploadOptions given = options.toClient(query, idempotencyKey);
+            return options.merge ? table.merge(labelled, given) : table.replace(labelled, given);
         }
     }
 
@@ -65,7 +67,8 @@ final class Transfer {
         // The splitter applies these. Each part is then RFC 4180 in UTF-8, with a sep= line above its header.
         ofParts.keySet().removeAll(List.of("charset", "columns", "comment", "escape", "quote"));
         ofParts.put("skip_lines", "1");
-        return table.openUpload(options.toClient(ofParts, idempotencyKey));
+        UploadOptions given = options.toClient(ofParts, idempotencyKey);
+        return options.merge ? table.openMerge(given) : table.openUpload(given);
     }
 
     /** Sends the parts that are needed, and returns how many there are in all. */

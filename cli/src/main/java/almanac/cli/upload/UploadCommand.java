@@ -16,14 +16,11 @@ import almanac.client.UnavailableException;
 import almanac.client.Upload;
 import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
-import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,14 +30,15 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "upload",
         description = {
-            "Replace a table's rows with a CSV file's.",
+            "Replace a table's rows with a CSV file's, or merge the file into them.",
             "Makes the table if there is none. Edits made meanwhile stay. A large file goes in parallel parts;"
                     + " if that is interrupted, the same command carries on where it was."
         },
         footer = {
             "  almanac upload acme/prices prices.csv",
             "  almanac upload acme/prices prices.csv.gz --dry-run",
-            "  almanac upload acme/prices prices.v455.csv --base 455 --on-conflict rebase"
+            "  almanac upload acme/prices changes.csv --merge --delete-column deleted",
+            "  almanac upload acme/prices prices.v455.csv --as-edits --base 455"
         })
 public final class UploadCommand extends TableCommand {
     @Parameters(index = "1", paramLabel = "FILE", description = "CSV: plain, gzip or zstd. - is standard input.")
@@ -76,7 +74,7 @@ public final class UploadCommand extends TableCommand {
                             + roomMegabytes + " MiB");
         }
         try (Source source = Source.open(file)) {
-            offerBase(table);
+            offerEdits(table);
             long startNanos = System.nanoTime();
             UploadResult result = upload(table, source);
             output.result(result.json(), () -> describe(table, result, System.nanoTime() - startNanos));
@@ -97,7 +95,13 @@ public final class UploadCommand extends TableCommand {
                 return fromPipe(table, transfer);
             }
             List<Object> request = List.of(
-                    connection.nodes(), table.name(), identity.get(), options.query(), options.renames, partMegabytes);
+                    connection.nodes(),
+                    table.name(),
+                    identity.get(),
+                    options.query(),
+                    options.renames,
+                    options.merge,
+                    partMegabytes);
             return fromFile(table, transfer, Bookmark.of(request.toString()));
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
@@ -224,27 +228,12 @@ public final class UploadCommand extends TableCommand {
         }
     }
 
-    /** An export's name holds its version. Only the user knows whether the file is still that export, edited. */
-    @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again when there is no terminal.
-    private void offerBase(Table table) {
-        Matcher name = Pattern.compile(Pattern.quote(table.name().table()) + "\\.v(\\d{1,18})\\b.*")
-                .matcher(String.valueOf(file.getFileName()));
-        if (options.base.version != null || !name.matches()) {
-            return;
-        }
-        String offer = "This looks like an export of version " + name.group(1) + ". With that as its base, the file"
-                + " replaces edits up to then, and can't overwrite newer changes.";
-        Console console = System.console();
-        if (console == null || !console.isTerminal() || quiet) {
-            output.remark(offer + " To use it: --base " + name.group(1));
-            return;
-        }
-        String answer = console.readLine("%s%nUse it as the base? [Y/n] ", offer);
-        if (answer == null) {
-            throw new Failure(Exit.FAILED, "no answer, so nothing was uploaded");
-        }
-        if (answer.strip().matches("(?i)|y|yes")) {
-            options.base.version = Long.parseLong(name.group(1));
+    private void offerEdits(Table table) {
+        if (options.base.version == null && !options.merge && !Boolean.TRUE.equals(options.overwriteEdits)) {
+            ExportOffer.make(table, file, output, !quiet).ifPresent(version -> {
+                options.base.version = version;
+                options.asEdits = true;
+            });
         }
     }
 

@@ -174,11 +174,11 @@ public final class OpenRowSets {
                                         output -> new IndexWriter(layout, hash, sources).write(number, output)));
                     }
                 }
-if (!settle(index)) {
-// Damaged hashes that a staging holds open would fail every later try too.
-hashes.keySet().forEach(hashed::discard);
-}
-}
+                if (!settle(index)) {
+                    // Damaged hashes that a staging holds open would fail every later try too.
+                    hashes.keySet().forEach(hashed::discard);
+                }
+            }
             return new IndexedRows(
                     set, layout, index.stream().map(scheduler::await).toList());
         } catch (RuntimeException | Error e) {

@@ -1,9 +1,9 @@
 package almanac.engine.storage;
 
-import java.util.concurrent.CancellationException;
 import almanac.engine.port.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
@@ -44,15 +44,15 @@ final class Shared<K, V> {
     }
 
     /** Closes what may be damaged, so that the next user opens it anew. Its present users still release it. */
-void discard(K key) {
-Open<V> entry = open.get(key);
-if (entry != null && entry.value.state() == Future.State.SUCCESS) {
-open.put(key, new Open<>(CompletableFuture.failedFuture(new CancellationException()), entry.users));
-close.accept(key, entry.value.resultNow());
-}
-}
+    void discard(K key) {
+        Open<V> entry = open.get(key);
+        if (entry != null && entry.value.state() == Future.State.SUCCESS) {
+            open.put(key, new Open<>(CompletableFuture.failedFuture(new CancellationException()), entry.users));
+            close.accept(key, entry.value.resultNow());
+        }
+    }
 
-/** Null unless it is open now. */
+    /** Null unless it is open now. */
     @Nullable
     V peek(K key) {
         Open<V> entry = open.get(key);

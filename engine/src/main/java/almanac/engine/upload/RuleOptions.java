@@ -5,7 +5,7 @@ import almanac.engine.Problem;
 import almanac.engine.catalog.EditPolicy;
 import almanac.format.Rename;
 import almanac.format.Schema;
-import almanac.format.Terms;
+import almanac.format.Terms.OnClash;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RuleOptions(
-        Terms.@Nullable OnClash onClash,
+        @Nullable OnClash onClash,
         @Nullable Boolean allowShrink,
         @Nullable Long expectRows,
         @Nullable List<String> renames,
@@ -44,15 +44,6 @@ public record RuleOptions(
         if (renames != null && mode != null) {
             throw ErrorCode.INVALID_REQUEST.because("Only a replace can rename columns. Leave rename out.");
         }
-    }
-
-    /** Those of a replace. */
-    public RuleOptions(
-            Terms.@Nullable OnClash onClash,
-            @Nullable Boolean allowShrink,
-            @Nullable Long expectRows,
-            @Nullable List<String> renames) {
-        this(onClash, allowShrink, expectRows, renames, null, null);
     }
 
     /** The field of a refusal that says that the renames don't fit the table's columns. */

@@ -1,8 +1,5 @@
 package almanac.engine.simulation;
 
-import almanac.engine.port.Encoding;
-import almanac.engine.Caller;
-import almanac.engine.port.Body;
 import static almanac.engine.simulation.Scene.SHORT_HISTORY_MILLIS;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
@@ -10,11 +7,14 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
@@ -84,27 +84,32 @@ class CopiesTest {
     }
 
     @Test
-void hashesThatAreDamagedWhileStagedAreMadeAgain() {
-Scene.large(scene -> {
-Machine damaged = scene.cluster.machine("serve-1");
-scene.replace("", "id,a", "k0,first");
-Ask ask = scene.upload(TABLE, "", file(40, "a value that fills the file"));
-Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
-long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options())).upload();
-scene.call(engine -> engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, body, Encoding.PLAIN));
-scene.outside.sleep(500);
-for (int count = 0; count < 200; count++) {
-damaged.disk.rotOne();
-}
+    void hashesThatAreDamagedWhileStagedAreMadeAgain() {
+        Scene.large(scene -> {
+            Machine damaged = scene.cluster.machine("serve-1");
+            scene.replace("", "id,a", "k0,first");
+            Ask ask = scene.upload(TABLE, "", file(40, "a value that fills the file"));
+            Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+            long id = scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+                    .upload();
+            scene.call(engine ->
+                    engine.builder().parts().putPart(TABLE, new Caller("", "part"), id, 1, body, Encoding.PLAIN));
+            scene.outside.sleep(500);
+            for (int count = 0; count < 200; count++) {
+                damaged.disk.rotOne();
+            }
 
-long version = scene.call(engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1)).version();
+            long version = scene.call(
+                            engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1))
+                    .version();
 
-Keys one = Keys.of(List.of("k1"));
-scene.cluster.within(5000, "it has the file", () -> damaged.engine.lookups().tryHere(TABLE, one, version) != null);
-});
-}
+            Keys one = Keys.of(List.of("k1"));
+            scene.cluster.within(
+                    5000, "it has the file", () -> damaged.engine.lookups().tryHere(TABLE, one, version) != null);
+        });
+    }
 
-@Test
+    @Test
     void copyKilledInMidDownloadFetchesOnlyTheRest() {
         Scene.large(scene -> {
             Machine killed = scene.cluster.machine("serve-1");

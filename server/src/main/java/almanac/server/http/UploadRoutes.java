@@ -43,6 +43,7 @@ final class UploadRoutes {
         "allow_shrink",
         "expect_rows",
         "rename",
+        "delete_column",
         "delimiter",
         "charset",
         "columns",
@@ -63,10 +64,20 @@ final class UploadRoutes {
 
     List<Route> routes() {
         return Stream.of(
-                        Route.of(HttpMethod.POST, Route.TABLE + "/replace", Route.Guard.WRITE, this::replace)
+                        Route.of(
+                                        HttpMethod.POST,
+                                        Route.TABLE + "/replace",
+                                        Route.Guard.WRITE,
+                                        exchange -> inOneRequest(exchange, false))
+                                .taking(optionsAnd("as_edits")),
+                        Route.of(
+                                        HttpMethod.POST,
+                                        Route.TABLE + "/merge",
+                                        Route.Guard.WRITE,
+                                        exchange -> inOneRequest(exchange, true))
                                 .taking(OPTIONS),
                         Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
-                                .taking(OPTIONS),
+                                .taking(optionsAnd("as_edits", "mode")),
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart),
                         Route.of(HttpMethod.PUT, Route.TABLE + "/braids/{braid}", Route.Guard.WRITE, braids::addStrand),
                         Route.of(HttpMethod.POST, UPLOAD + "/commit", Route.Guard.WRITE, this::commit)
@@ -82,10 +93,14 @@ final class UploadRoutes {
                 .toList();
     }
 
-    private CompletableFuture<Reply> replace(Exchange exchange) {
+    private static String[] optionsAnd(String... more) {
+        return Stream.concat(Stream.of(OPTIONS), Stream.of(more)).toArray(String[]::new);
+    }
+
+    private CompletableFuture<Reply> inOneRequest(Exchange exchange, boolean merges) {
         TableName table = exchange.table();
         Caller caller = exchange.caller();
-        UploadOptions options = options(exchange.options());
+        UploadOptions options = options(exchange.options(), merges);
         Encoding encoding = CsvRequest.encoding(exchange);
         Body body = CsvRequest.body(exchange, braids, 1);
         return result(exchange, () -> {
@@ -97,7 +112,8 @@ final class UploadRoutes {
     private CompletableFuture<Reply> open(Exchange exchange) {
         TableName table = exchange.table();
         Caller caller = exchange.caller();
-        UploadOptions options = options(exchange.options());
+        boolean merges = "merge".equals(exchange.options().oneOf("mode", "replace", "merge"));
+        UploadOptions options = options(exchange.options(), merges);
         return exchange.withoutFields(() -> exchange.run(
                 () -> {
                     engine.tenants().require(table.tenant());
@@ -193,7 +209,7 @@ final class UploadRoutes {
         return Ids.parse(exchange.path("{upload}"));
     }
 
-    private static UploadOptions options(Fields given) {
+    private static UploadOptions options(Fields given, boolean merges) {
         String duplicates = requireNonNullElse(given.oneOf("duplicates", "first", "last"), "refuse");
         return new UploadOptions(
                 given.text("key"),
@@ -208,15 +224,21 @@ final class UploadRoutes {
                 given.text("delimiter"),
                 given.text("charset"),
                 CsvRequest.layout(given),
-                rule(given));
+                rule(given, merges));
     }
 
-    private static @Nullable RuleOptions rule(Fields given) {
+    private static @Nullable RuleOptions rule(Fields given, boolean merges) {
+        boolean asEdits = given.flag("as_edits", false);
+        if (asEdits && merges) {
+            throw ErrorCode.INVALID_REQUEST.because("A file is either merged or saved as edits. Choose one.");
+        }
         RuleOptions rule = new RuleOptions(
                 given.choice("on_clash", Terms.OnClash.class),
                 given.flag("allow_shrink"),
                 given.number("expect_rows"),
-                given.repeated("rename"));
+                given.repeated("rename"),
+                merges ? RuleOptions.Mode.MERGE : asEdits ? RuleOptions.Mode.EDITS : null,
+                given.text("delete_column"));
         return rule.equals(RuleOptions.UNSTATED) ? null : rule;
     }
 

@@ -1,0 +1,71 @@
+package almanac.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Files that don't replace the table: merges, and exports that are saved as edits. */
+class MergesTest extends ApiContract {
+    private static final String CHANGES = "price,Gone,sku,name\n20,,b,Bean\n,TRUE,c,\n4,0,d,Date\n";
+
+    @Test
+    void mergeCountsItsChangesAndARetryGetsTheSameReply() {
+        http.post(table + "/replace", PRICES).ok();
+        Http keyed = http.with("Idempotency-Key", "hourly");
+
+        JsonNode reply = keyed.post(table + "/merge?delete_column=gone&expect_rows=3", CHANGES)
+                .ok();
+
+        assertHas(reply, "{'version':2,'mode':'merge','rows':3,'added':1,'changed':1,'removed':1}");
+        assertThat(rows()).containsExactly("a,Apple,1", "b,Bean,20", "d,Date,4");
+        assertHas(http.get(table + "/history").ok().path("commits").get(0), "{'added':1,'changed':1,'removed':1}");
+        assertThat(keyed.post(table + "/merge?delete_column=gone&expect_rows=3", CHANGES)
+                        .ok())
+                .isEqualTo(reply);
+    }
+
+    @Test
+    void keyOfAMergeIsNotThatOfAReplace() {
+        Http keyed = http.with("Idempotency-Key", "once");
+        keyed.post(table + "/merge", PRICES).ok();
+
+        keyed.post(table + "/replace", PRICES).fails(422, "idempotency_key_reused");
+    }
+
+    @Test
+    void optionsThatDontFitAreRefusedAndChangeNothing() {
+        http.post(table + "/replace", PRICES).ok();
+
+        http.post(table + "/merge?allow_schema_change=true", CHANGES).fails(409, "schema_mismatch");
+        http.post(table + "/merge?delete_column=deleted", CHANGES).fails(400, "unknown_column");
+        http.post(table + "/merge?delete_column=price", PRICES).fails(400, "invalid_request");
+        http.post(table + "/merge?rename=price:cost", PRICES).fails(400, "invalid_request");
+        http.post(table + "/replace?delete_column=gone", CHANGES).fails(400, "invalid_request");
+        http.post(table + "/replace?mode=merge", PRICES).fails(400, "unknown_option");
+        http.post(table + "/replace?as_edits=true", PRICES).fails(400, "invalid_request");
+        http.post(table + "/replace?as_edits=true&base=1", CHANGES).fails(409, "schema_mismatch");
+        http.post(table + "/uploads?as_edits=true&base=1&mode=merge", "").fails(400, "invalid_request");
+
+        assertHas(http.get(table).ok(), "{'version':1}");
+    }
+
+    @Test
+    void conflictOfAChangedExportListsBothRows() {
+        http.post(table + "/replace", PRICES).ok();
+        http.post(table + "/edits", "{\"edits\":[{\"op\":\"delete\",\"key\":\"a\"}]}")
+                .ok();
+        String asEdits = table + "/replace?as_edits=true&base=1";
+
+        Http.Reply refused = http.post(asEdits, PRICES.replace("Apple", "Apricot"));
+
+        refused.fails(409, "conflict");
+        assertHas(
+                refused.json().path("error").path("conflicts").get(0),
+                "{'key':'a','columns':['name'],'row':null,'file_row':{'sku':'a','name':'Apricot','price':'1'}}");
+        assertHas(
+                http.post(asEdits, PRICES.replace("Bean", "Beet")).ok(),
+                "{'version':3,'mode':'edits','added':0,'changed':1,'removed':0}");
+        assertThat(rows()).containsExactly("b,Beet,2", "c,Corn,3");
+    }
+}
