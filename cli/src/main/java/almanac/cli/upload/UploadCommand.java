@@ -54,7 +54,7 @@ public final class UploadCommand extends TableCommand {
     int partMegabytes = 32;
 
     @Option(names = "--parallel", paramLabel = "N", description = "Parts in flight at once. Default: ${DEFAULT-VALUE}.")
-    int parallel = 6;
+    int parallel = 8;
 
     @Option(names = "--restart", description = "Begin afresh, rather than resume an interrupted upload.")
     boolean restart;
