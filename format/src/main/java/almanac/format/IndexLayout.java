@@ -21,6 +21,8 @@ public final class IndexLayout {
     private static final double LOAD = 0.86;
     private static final int MAX_FILE_BITS = 5;
 
+    public static final int MOST_FILES = 1 << MAX_FILE_BITS;
+
     /** A partition's lines are made in a core's own cache. */
     private static final long PARTITION_ROWS = 128 << 10;
 
@@ -82,7 +84,7 @@ public final class IndexLayout {
         return Math.min(bits, RowHashes.BUCKET_BITS);
     }
 
-    static long expectedBytes(long rows) {
+    public static long expectedBytes(long rows) {
         return (long) (rows * LINE_BYTES / LOAD / 12);
     }
 

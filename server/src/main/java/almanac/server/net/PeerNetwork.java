@@ -21,11 +21,11 @@ import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetworkOptions;
 import io.vertx.core.net.SocketAddress;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +77,9 @@ public final class PeerNetwork {
     }
 
     private static int bulkWindowBytes(ClusterConfig cluster) {
-        return (int) cluster.setting("bulk_window_kib", cluster.spansHosts() && !kernelKeepsQueuesShort() ? BULK_WINDOW_KIB : 0) << 10;
+        return (int) cluster.setting(
+                        "bulk_window_kib", cluster.spansHosts() && !kernelKeepsQueuesShort() ? BULK_WINDOW_KIB : 0)
+                << 10;
     }
 
     /** BBR sizes a connection's window by its round trip, where a fixed one starves the nodes that are slow to answer. */
