@@ -1,5 +1,11 @@
 package almanac.engine.upload;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import almanac.format.Rows;
+import almanac.format.Keys;
+import almanac.format.Key;
+import almanac.engine.serve.CopiedFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Node;
@@ -38,7 +44,8 @@ final class MergeBuilder {
     private final Upload upload;
     private final Table table;
     private final Schema schema;
-    private FileChanges changes = FileChanges.NONE;
+    private final CopiedFile copies;
+private FileChanges changes = FileChanges.NONE;
 
     /** The schema is the table's, without the delete column. */
     MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema) {
@@ -47,6 +54,7 @@ final class MergeBuilder {
         this.upload = upload;
         this.table = table;
         this.schema = schema;
+this.copies = new CopiedFile(node, upload.table(), table.base().version());
     }
 
     Merged build(RowSet rows, ObjectWriter objects) {
@@ -95,31 +103,42 @@ final class MergeBuilder {
         return run.finish();
     }
 
-    private void compare(Slice slice, SortedRows.Some rows, RunBuffer out) {
-        FileRows.Source previous = FileRows.Source.of(upload.table(), table);
-        Value[] old = node.layers().findAll(previous.file().layers(), table.hash(), slice, rows.keys(), Lane.BULK);
-        for (int next = 0; next < old.length; ) {
-            int from = next;
-            int to = node.fileRows().fillFirst(previous, rows.keys(), old, from, Lane.BULK);
-            FileChanges found = node.compute(() -> add(rows, old, from, to, out));
-            changes = changes.plus(found);
-            next = to;
-        }
-    }
+private void compare(Slice slice, SortedRows.Some rows, RunBuffer out) {
+List<Key> keys = rows.keys();
+for (int next = 0; next < keys.size(); ) {
+int from = next;
+List<Key> rest = keys.subList(from, keys.size());
+List<byte @Nullable []> old = previousRows(slice, rest);
+FileChanges found = node.compute(() -> add(rows, from, old, out));
+changes = changes.plus(found);
+next += old.size();
+}
+}
 
-    /** Lets go of the old rows afterwards. */
-    private FileChanges add(SortedRows.Some rows, @Nullable Value[] old, int from, int to, RunBuffer out) {
-        FileChanges found = FileChanges.NONE;
-        for (int index = from; index < to; index++) {
-            Value before = old[index];
-            Value after = valueOf(rows.cells().get(index));
-            out.add(rows.keys().get(index), after);
-            found = found.plus(
-                    FileChanges.ofRow(before == null ? null : before.cellsOver(null), after.cellsOver(null)));
-            old[index] = null;
-        }
-        return found;
-    }
+/** Of as many of the first keys as fit in a few megabytes. */
+private List<byte @Nullable []> previousRows(Slice slice, List<Key> keys) {
+List<byte @Nullable []> rows = new ArrayList<>();
+FileRows.Source previous = FileRows.Source.of(upload.table(), table);
+Rows copied = previous.file().rows() == 0 ? null : copies.findFirst(Keys.of(keys.size(), index -> keys.get(index).bytes()));
+if (copied != null) {
+IntStream.range(0, copied.count()).forEach(index -> rows.add(copied.stored(index)));
+return rows;
+}
+Value[] old = node.layers().findAll(previous.file().layers(), table.hash(), slice, keys, Lane.BULK);
+int count = node.fileRows().fillFirst(previous, keys, old, 0, Lane.BULK);
+Arrays.stream(old, 0, count).forEach(row -> rows.add(row == null ? null : row.cellsOver(null)));
+return rows;
+}
+
+private FileChanges add(SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out) {
+FileChanges found = FileChanges.NONE;
+for (int index = 0; index < old.size(); index++) {
+Value after = valueOf(rows.cells().get(from + index));
+out.add(rows.keys().get(from + index), after);
+found = found.plus(FileChanges.ofRow(old.get(index), after.cellsOver(null)));
+}
+return found;
+}
 
     /** The delete column's cell comes last. */
     private Value valueOf(byte[] cells) {

@@ -1,5 +1,6 @@
 package almanac.engine.simulation;
 
+import almanac.engine.Role;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
@@ -46,6 +47,19 @@ class MergesTest {
     }
 
     @Test
+void mergeIsCountedThoughNoCopyAnswers() {
+Scene.nightly(scene -> {
+scene.replace("", file(ROWS, VALUE));
+scene.replace("mode=merge", "id,a", "k1,first");
+scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+
+UploadResult result = scene.replace("mode=merge", "id,a", "k1,first", "k2,second", "added,second");
+
+assertThat(result.changes()).isEqualTo(new FileChanges(1, 1, 0));
+});
+}
+
+@Test
     void onlyTheNamedKeysMeetTheirEdits() {
         Scene.nightly(scene -> {
             ScriptedTable table = new ScriptedTable(scene);
