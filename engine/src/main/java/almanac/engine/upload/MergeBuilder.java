@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import almanac.format.Commit;
+import almanac.format.Base;
 import java.util.stream.IntStream;
 import java.util.ArrayList;
 import almanac.format.Rows;
@@ -47,6 +49,9 @@ final class MergeBuilder {
     private final CopiedFile copies;
 private FileChanges changes = FileChanges.NONE;
 
+/** Only for a dry run: the previous file's rows of the keys that it names. */
+private Run namedBefore = Commit.NO_CHANGE;
+
     /** The schema is the table's, without the delete column. */
     MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema) {
         this.node = node;
@@ -66,7 +71,18 @@ this.copies = new CopiedFile(node, upload.table(), table.base().version());
         return new Merged(named, changes, notes, joined);
     }
 
-    /** All the rows of a file that is stored whole after all. */
+    /** The table with only those rows of its file that a dry run has named. No other row can differ. */
+Table narrowed(Table current) {
+if (!current.exists()) {
+return current;
+}
+Base base = current.base();
+FileLayer file = FileLayer.EMPTY.withDifferences(List.of(namedBefore));
+Base.Live content = new Base.Live(current.schema(), file, List.of(), List.of());
+return new Table(current.snapshot(), new Base(base.version(), base.replacedAt(), content, base.past(), base.oldestVersion()));
+}
+
+/** All the rows of a file that is stored whole after all. */
     RowSet allRows(FileLayer file, RowFileWriter writer) {
         try (writer;
                 TableScan scan =
@@ -93,23 +109,31 @@ this.copies = new CopiedFile(node, upload.table(), table.base().version());
         int bitsForSize = Slice.bitsToSplit(rows.recordBytes(), node.sizes().runFileBytes() / 4);
         int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits);
-        Tasks.forEach(node.scheduler(), 1 << runBits, 1 << AT_ONCE_BITS, partition -> {
+        RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
+Tasks.forEach(node.scheduler(), 1 << runBits, 1 << AT_ONCE_BITS, partition -> {
             RunBuffer records = new RunBuffer();
+RunBuffer oldRecords = upload.options().dryRun() ? new RunBuffer() : null;
             for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
-                compare(slice, sorted.read(slice), records);
+                compare(slice, sorted.read(slice), records, oldRecords);
             }
             run.add(partition, records);
-        });
+if (oldRecords != null) {
+before.add(partition, oldRecords);
+}
+});
+if (upload.options().dryRun()) {
+namedBefore = before.finish();
+}
         return run.finish();
     }
 
-private void compare(Slice slice, SortedRows.Some rows, RunBuffer out) {
+private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable RunBuffer oldOut) {
 List<Key> keys = rows.keys();
 for (int next = 0; next < keys.size(); ) {
 int from = next;
 List<Key> rest = keys.subList(from, keys.size());
 List<byte @Nullable []> old = previousRows(slice, rest);
-FileChanges found = node.compute(() -> add(rows, from, old, out));
+FileChanges found = node.compute(() -> add(rows, from, old, out, oldOut));
 changes = changes.plus(found);
 next += old.size();
 }
@@ -130,12 +154,17 @@ Arrays.stream(old, 0, count).forEach(row -> rows.add(row == null ? null : row.ce
 return rows;
 }
 
-private FileChanges add(SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out) {
+private FileChanges add(SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable RunBuffer oldOut) {
 FileChanges found = FileChanges.NONE;
 for (int index = 0; index < old.size(); index++) {
 Value after = valueOf(rows.cells().get(from + index));
-out.add(rows.keys().get(from + index), after);
-found = found.plus(FileChanges.ofRow(old.get(index), after.cellsOver(null)));
+byte[] before = old.get(index);
+Key key = rows.keys().get(from + index);
+out.add(key, after);
+if (oldOut != null && before != null) {
+oldOut.add(key, new Value(Layer.Kind.CHANGED, before));
+}
+found = found.plus(FileChanges.ofRow(before, after.cellsOver(null)));
 }
 return found;
 }

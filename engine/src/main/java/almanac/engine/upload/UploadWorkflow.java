@@ -66,6 +66,7 @@ final class UploadWorkflow {
     private final Upload upload;
     private final PointerStore.Condition guard;
     private @Nullable String digest;
+private @Nullable MergeBuilder merge;
 
     private int files;
     private int filesDone;
@@ -151,6 +152,7 @@ final class UploadWorkflow {
         Table table = checkedTable();
         FileLayer previous = table.base().file();
         MergeBuilder builder = new MergeBuilder(node, workshop, upload, table, schema);
+merge = builder;
         Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects));
         FileChanges changes = merged.changes();
         Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : merged.named();
@@ -230,7 +232,7 @@ final class UploadWorkflow {
         Rebased rebased =
                 rebaser.advance(table, Rebased.nothing(upload.terms(node.clock().millis())));
         if (upload.options().dryRun()) {
-            Table before = table;
+            Table before = merge == null ? table : merge.narrowed(table);
             List<Run> edits = rebased.editsOver(table, replacement);
             Preview preview = node.damage()
                     .explaining(
