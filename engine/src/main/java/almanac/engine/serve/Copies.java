@@ -99,7 +99,7 @@ public final class Copies {
         staged.start();
         node.calls().answer(Census.Ask.class, new Census(node, this)::answer);
         node.calls().answer(CopiedFile.Find.class, find -> CopiedFile.answer(node, this, find));
-node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
+        node.calls().answer(Traffic.Ask.class, new Traffic(node, copies.values())::answer);
         Tasks.repeat(node.scheduler(), "freshness", BARRIER_MILLIS / 2, this::passBarrier);
         Tasks.repeat(node.scheduler(), "staged files", RETRY_MILLIS, this::tidy);
         Tasks.repeat(node.scheduler(), "damaged copies", RETRY_MILLIS, this::reloadDamaged);

@@ -3,7 +3,6 @@ package almanac.engine.upload;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Node;
-import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
@@ -11,7 +10,6 @@ import almanac.engine.task.Tasks;
 import almanac.format.Encoder;
 import almanac.format.FileChanges;
 import almanac.format.FileLayer;
-import almanac.format.FileRef;
 import almanac.format.IndexedRows;
 import almanac.format.Key;
 import almanac.format.Keys;
@@ -19,7 +17,6 @@ import almanac.format.Layer;
 import almanac.format.MergeCursor;
 import almanac.format.RecordSorter;
 import almanac.format.Records;
-import almanac.format.RowFile;
 import almanac.format.RowGroups;
 import almanac.format.RowMatcher;
 import almanac.format.RowSet;
@@ -99,15 +96,7 @@ final class Difference {
     }
 
     Result with(RowSet rows, ObjectWriter objects) {
-        // Their order counts only where duplicates are allowed.
-        Tasks.forEach(node.scheduler(), rows.files().size(), duplicates == Duplicates.REFUSE ? AT_ONCE : 1, index -> {
-            FileRef rowFile = rows.files().get(index);
-            byte[] packed = node.await(node.files().readOnce(rowFile, ObjectStore.Lane.BULK));
-            node.compute(() -> {
-                RowFile.read(rowFile, packed, fresh::addAll);
-                return true;
-            });
-        });
+        SortedRows.addAll(node, rows, duplicates, fresh);
         Tasks.forEach(
                 node.scheduler(),
                 file.rowSet().files().size(),

@@ -1,30 +1,28 @@
 package almanac.engine.upload;
 
-import almanac.format.Commit;
-import almanac.format.Base;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import almanac.format.Rows;
-import almanac.format.Keys;
-import almanac.format.Key;
-import almanac.engine.serve.CopiedFile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.rewrite.Merged;
+import almanac.engine.serve.CopiedFile;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.storage.TableScan;
 import almanac.engine.task.Tasks;
 import almanac.engine.upkeep.Compactor;
+import almanac.format.Base;
+import almanac.format.Commit;
 import almanac.format.Decoder;
 import almanac.format.FileChanges;
 import almanac.format.FileLayer;
+import almanac.format.Key;
+import almanac.format.Keys;
 import almanac.format.Layer;
 import almanac.format.RowFile;
 import almanac.format.RowSet;
+import almanac.format.Rows;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Schema;
@@ -32,8 +30,10 @@ import almanac.format.Slice;
 import almanac.format.Table;
 import almanac.format.Tiers;
 import almanac.format.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a merge's rows into a run over the previous file. It reads that only by key, through the copies. Tasks only. */
@@ -47,10 +47,10 @@ final class MergeBuilder {
     private final Table table;
     private final Schema schema;
     private final CopiedFile copies;
-private FileChanges changes = FileChanges.NONE;
+    private FileChanges changes = FileChanges.NONE;
 
-/** Only for a dry run: the previous file's rows of the keys that it names. */
-private Run namedBefore = Commit.NO_CHANGE;
+    /** Only for a dry run: the previous file's rows of the keys that it names. */
+    private Run namedBefore = Commit.NO_CHANGE;
 
     /** The schema is the table's, without the delete column. */
     MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema) {
@@ -59,7 +59,7 @@ private Run namedBefore = Commit.NO_CHANGE;
         this.upload = upload;
         this.table = table;
         this.schema = schema;
-this.copies = new CopiedFile(node, upload.table(), table.base().version());
+        this.copies = new CopiedFile(node, upload.table(), table.base().version());
     }
 
     Merged build(RowSet rows, ObjectWriter objects) {
@@ -72,17 +72,19 @@ this.copies = new CopiedFile(node, upload.table(), table.base().version());
     }
 
     /** The table with only those rows of its file that a dry run has named. No other row can differ. */
-Table narrowed(Table current) {
-if (!current.exists()) {
-return current;
-}
-Base base = current.base();
-FileLayer file = FileLayer.EMPTY.withDifferences(List.of(namedBefore));
-Base.Live content = new Base.Live(current.schema(), file, List.of(), List.of());
-return new Table(current.snapshot(), new Base(base.version(), base.replacedAt(), content, base.past(), base.oldestVersion()));
-}
+    Table narrowed(Table current) {
+        if (!current.exists()) {
+            return current;
+        }
+        Base base = current.base();
+        FileLayer file = FileLayer.EMPTY.withDifferences(List.of(namedBefore));
+        Base.Live content = new Base.Live(current.schema(), file, List.of(), List.of());
+        return new Table(
+                current.snapshot(),
+                new Base(base.version(), base.replacedAt(), content, base.past(), base.oldestVersion()));
+    }
 
-/** All the rows of a file that is stored whole after all. */
+    /** All the rows of a file that is stored whole after all. */
     RowSet allRows(FileLayer file, RowFileWriter writer) {
         try (writer;
                 TableScan scan =
@@ -110,64 +112,67 @@ return new Table(current.snapshot(), new Base(base.version(), base.replacedAt(),
         int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits);
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
-Tasks.forEach(node.scheduler(), 1 << runBits, 1 << AT_ONCE_BITS, partition -> {
+        Tasks.forEach(node.scheduler(), 1 << runBits, 1 << AT_ONCE_BITS, partition -> {
             RunBuffer records = new RunBuffer();
-RunBuffer oldRecords = upload.options().dryRun() ? new RunBuffer() : null;
+            RunBuffer oldRecords = upload.options().dryRun() ? new RunBuffer() : null;
             for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
                 compare(slice, sorted.read(slice), records, oldRecords);
             }
             run.add(partition, records);
-if (oldRecords != null) {
-before.add(partition, oldRecords);
-}
-});
-if (upload.options().dryRun()) {
-namedBefore = before.finish();
-}
+            if (oldRecords != null) {
+                before.add(partition, oldRecords);
+            }
+        });
+        if (upload.options().dryRun()) {
+            namedBefore = before.finish();
+        }
         return run.finish();
     }
 
-private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable RunBuffer oldOut) {
-List<Key> keys = rows.keys();
-for (int next = 0; next < keys.size(); ) {
-int from = next;
-List<Key> rest = keys.subList(from, keys.size());
-List<byte @Nullable []> old = previousRows(slice, rest);
-FileChanges found = node.compute(() -> add(rows, from, old, out, oldOut));
-changes = changes.plus(found);
-next += old.size();
-}
-}
+    private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable RunBuffer oldOut) {
+        List<Key> keys = rows.keys();
+        for (int next = 0; next < keys.size(); ) {
+            int from = next;
+            List<Key> rest = keys.subList(from, keys.size());
+            List<byte @Nullable []> old = previousRows(slice, rest);
+            FileChanges found = node.compute(() -> add(rows, from, old, out, oldOut));
+            changes = changes.plus(found);
+            next += old.size();
+        }
+    }
 
-/** Of as many of the first keys as fit in a few megabytes. */
-private List<byte @Nullable []> previousRows(Slice slice, List<Key> keys) {
-List<byte @Nullable []> rows = new ArrayList<>();
-FileRows.Source previous = FileRows.Source.of(upload.table(), table);
-Rows copied = previous.file().rows() == 0 ? null : copies.findFirst(Keys.of(keys.size(), index -> keys.get(index).bytes()));
-if (copied != null) {
-IntStream.range(0, copied.count()).forEach(index -> rows.add(copied.stored(index)));
-return rows;
-}
-Value[] old = node.layers().findAll(previous.file().layers(), table.hash(), slice, keys, Lane.BULK);
-int count = node.fileRows().fillFirst(previous, keys, old, 0, Lane.BULK);
-Arrays.stream(old, 0, count).forEach(row -> rows.add(row == null ? null : row.cellsOver(null)));
-return rows;
-}
+    /** Of as many of the first keys as fit in a few megabytes. */
+    private List<byte @Nullable []> previousRows(Slice slice, List<Key> keys) {
+        List<byte @Nullable []> rows = new ArrayList<>();
+        FileRows.Source previous = FileRows.Source.of(upload.table(), table);
+        Rows copied = previous.file().rows() == 0
+                ? null
+                : copies.findFirst(Keys.of(keys.size(), index -> keys.get(index).bytes()));
+        if (copied != null) {
+            IntStream.range(0, copied.count()).forEach(index -> rows.add(copied.stored(index)));
+            return rows;
+        }
+        Value[] old = node.layers().findAll(previous.file().layers(), table.hash(), slice, keys, Lane.BULK);
+        int count = node.fileRows().fillFirst(previous, keys, old, 0, Lane.BULK);
+        Arrays.stream(old, 0, count).forEach(row -> rows.add(row == null ? null : row.cellsOver(null)));
+        return rows;
+    }
 
-private FileChanges add(SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable RunBuffer oldOut) {
-FileChanges found = FileChanges.NONE;
-for (int index = 0; index < old.size(); index++) {
-Value after = valueOf(rows.cells().get(from + index));
-byte[] before = old.get(index);
-Key key = rows.keys().get(from + index);
-out.add(key, after);
-if (oldOut != null && before != null) {
-oldOut.add(key, new Value(Layer.Kind.CHANGED, before));
-}
-found = found.plus(FileChanges.ofRow(before, after.cellsOver(null)));
-}
-return found;
-}
+    private FileChanges add(
+            SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable RunBuffer oldOut) {
+        FileChanges found = FileChanges.NONE;
+        for (int index = 0; index < old.size(); index++) {
+            Value after = valueOf(rows.cells().get(from + index));
+            byte[] before = old.get(index);
+            Key key = rows.keys().get(from + index);
+            out.add(key, after);
+            if (oldOut != null && before != null) {
+                oldOut.add(key, new Value(Layer.Kind.CHANGED, before));
+            }
+            found = found.plus(FileChanges.ofRow(before, after.cellsOver(null)));
+        }
+        return found;
+    }
 
     /** The delete column's cell comes last. */
     private Value valueOf(byte[] cells) {

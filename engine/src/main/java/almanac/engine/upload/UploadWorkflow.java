@@ -66,7 +66,7 @@ final class UploadWorkflow {
     private final Upload upload;
     private final PointerStore.Condition guard;
     private @Nullable String digest;
-private @Nullable MergeBuilder merge;
+    private @Nullable MergeBuilder merge;
 
     private int files;
     private int filesDone;
@@ -152,7 +152,7 @@ private @Nullable MergeBuilder merge;
         Table table = checkedTable();
         FileLayer previous = table.base().file();
         MergeBuilder builder = new MergeBuilder(node, workshop, upload, table, schema);
-merge = builder;
+        merge = builder;
         Merged merged = node.damage().explaining(upload.table(), () -> builder.build(rows, objects));
         FileChanges changes = merged.changes();
         Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : merged.named();

@@ -1,12 +1,12 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Role;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.Role;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Base;
@@ -47,19 +47,19 @@ class MergesTest {
     }
 
     @Test
-void mergeIsCountedThoughNoCopyAnswers() {
-Scene.nightly(scene -> {
-scene.replace("", file(ROWS, VALUE));
-scene.replace("mode=merge", "id,a", "k1,first");
-scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+    void mergeIsCountedThoughNoCopyAnswers() {
+        Scene.nightly(scene -> {
+            scene.replace("", file(ROWS, VALUE));
+            scene.replace("mode=merge", "id,a", "k1,first");
+            scene.cluster.with(Role.SERVE).forEach(Machine::crash);
 
-UploadResult result = scene.replace("mode=merge", "id,a", "k1,first", "k2,second", "added,second");
+            UploadResult result = scene.replace("mode=merge", "id,a", "k1,first", "k2,second", "added,second");
 
-assertThat(result.changes()).isEqualTo(new FileChanges(1, 1, 0));
-});
-}
+            assertThat(result.changes()).isEqualTo(new FileChanges(1, 1, 0));
+        });
+    }
 
-@Test
+    @Test
     void onlyTheNamedKeysMeetTheirEdits() {
         Scene.nightly(scene -> {
             ScriptedTable table = new ScriptedTable(scene);
