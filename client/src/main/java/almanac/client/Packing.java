@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 final class Packing {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final int LEAST_WINDOW_PIECES = 4;
+    private static final int TRIAL_WINDOWS = 3;
     private static final int STAY_GROWTH = 4;
     private static final int LONGEST_STAY_WINDOWS = 128;
 
@@ -19,10 +20,15 @@ final class Packing {
     /** About what one thread unpacks. A link that is this fast is not worth a trial. */
     private static final double FAST_BYTES_PER_NANO = 0.6;
 
+    /** One thread packs faster than this, so a slower link gains whatever the bursts and pauses of a trial suggest. */
+    private static final double SLOW_BYTES_PER_NANO = 0.2;
+
     private enum Phase {
         STAYING,
         /** The buffers on the way still hold the other kind of piece, which would falsify the count. */
         SETTLING,
+        /** A first look at plain pieces, which are dear on a slow link. */
+        GLANCING,
         TRYING
     }
 
@@ -81,12 +87,19 @@ final class Packing {
         windowNanos += passed;
     }
 
+    private static boolean isPackingBetter(double packedRate, double plainRate) {
+        return plainRate < SLOW_BYTES_PER_NANO || packedRate > MARGIN * plainRate;
+    }
+
     private void endPhase(double rate) {
         windowsLeft = 1;
-        if (phase == Phase.SETTLING) {
+        boolean won = packs ? isPackingBetter(rate, rateToBeat) : !isPackingBetter(rateToBeat, rate);
+        if (phase == Phase.SETTLING && !packs) {
+            phase = Phase.GLANCING;
+        } else if (phase == Phase.SETTLING || (phase == Phase.GLANCING && won)) {
             phase = Phase.TRYING;
-        } else if (phase == Phase.TRYING) {
-            boolean won = packs ? rate > MARGIN * rateToBeat : MARGIN * rate > rateToBeat;
+            windowsLeft = TRIAL_WINDOWS;
+        } else if (phase != Phase.STAYING) {
             packs = won == packs;
             stayWindows = won ? STAY_GROWTH : Math.min(STAY_GROWTH * stayWindows, LONGEST_STAY_WINDOWS);
             windowsLeft = stayWindows;

@@ -25,6 +25,29 @@ class PackingTest {
         assertThat(packedShare(1, 1500, 200)).isGreaterThan(0.97);
     }
 
+    /** As with parts, which fill their connections' buffers at once, and all wait together to be saved. */
+    @Test
+    void burstsAndPausesDoNotHideASlowLink() {
+        int packed = 0;
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            Packing choice = new Packing(() -> nowNanos);
+            choice.callBegan();
+            long owedNanos = 0;
+            for (int piece = 0; piece < 16_000; piece++) {
+                packed += choice.packs() ? 1 : 0;
+                owedNanos += choice.packs() ? 700_000 : 2_350_000;
+                nowNanos += 400_000;
+                if (random.nextInt(400) == 0) {
+                    nowNanos += owedNanos;
+                    owedNanos = 0;
+                }
+                choice.sent(250_000);
+            }
+        }
+        assertThat(packed / 50.0 / 16_000).isGreaterThan(0.8);
+    }
+
     @Test
     void fastLinkIsNeverTried() {
         assertThat(packedShare(2000, 1500, 4000)).isZero();
