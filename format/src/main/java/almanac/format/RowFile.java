@@ -43,10 +43,6 @@ public final class RowFile {
 
     /** Whole frames, in order. */
     public record Frames(List<byte[]> frames, int rows, int recordBytes) {
-        /** Hands over each frame's records, in a buffer that is used again. */
-        public void forEach(Consumer<Records> each) {
-            frames.forEach(frame -> readFrames(frame, 0, frame.length, each));
-        }
 
         public int packedBytes() {
             return frames.stream().mapToInt(frame -> frame.length).sum();

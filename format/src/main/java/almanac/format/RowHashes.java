@@ -9,7 +9,7 @@ import java.nio.ByteOrder;
  * as the file arrives, so that the index needs no pass over the rows after the last. They never outlive the process.
  */
 public final class RowHashes {
-    static final int BUCKET_BITS = 10;
+    static final int BUCKET_BITS = 12;
     static final int POSITION_BITS = 24;
 
     /** A pair is these bits of the hash above a position. */

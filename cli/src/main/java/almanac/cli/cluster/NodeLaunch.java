@@ -36,13 +36,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         return new NodeLaunch(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, System.getenv());
     }
 
-    /** Each program in the command replaces itself with the next, so the process id is the JVM's. */
     public List<String> command(ClusterConfig cluster, NodeConfig node) {
         List<String> command = new ArrayList<>();
-        // Among more nodes than cores, a builder that yields may get too little time even to start.
-        if (onlyBuilds(node) && !isCrowded(cluster, node)) {
-            command.addAll(List.of("nice", "-n", "10"));
-        }
+
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions(cluster, node));
         command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
@@ -63,11 +59,13 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.addAll(tuning(node, isCrowded(cluster, node)));
         }
-        // On a virtual machine, the thread that grows the heap can stand still for 100 to 500 ms. A cluster on one
-        // machine is spared this, since its nodes would take that memory all together.
+        // On a virtual machine, the thread that grows the heap can stand still for 100 to 500 ms. On one machine
+        // only serving nodes touch theirs, and less of it, since all its nodes take that memory together.
         boolean sizedByOperator = added.stream().anyMatch(option -> option.matches("-Xm[sx].*|-XX:\\w+HeapSize=.*"));
-        if (cluster.spansHosts() && !onlyBuilds(node) && !isCrowded(cluster, node) && !sizedByOperator) {
-            options.add("-Xms" + Math.min(heapMegabytes / 2, TOUCHED_MEGABYTES) + "m");
+        boolean touches = cluster.spansHosts() ? !onlyBuilds(node) : node.has(Role.SERVE);
+        if (touches && !isCrowded(cluster, node) && !sizedByOperator) {
+            long touched = cluster.spansHosts() ? heapMegabytes / 2 : heapMegabytes / 4;
+            options.add("-Xms" + Math.min(touched, TOUCHED_MEGABYTES) + "m");
             options.add("-XX:+AlwaysPreTouch");
         }
         options.addAll(added);
@@ -117,7 +115,6 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
                 .toList();
     }
 
-    /** Edits and lookups wait on every other role, so a node that has one of them keeps its priority. */
     private static boolean onlyBuilds(NodeConfig node) {
         return node.roles().equals(List.of(Role.BUILD));
     }

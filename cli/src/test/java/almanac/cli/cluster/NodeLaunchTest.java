@@ -20,8 +20,8 @@ class NodeLaunchTest {
     @Test
     void onlyBuildersYieldTheProcessor() {
         NodeLaunch large = new NodeLaunch(32, 256 << 10, Map.of());
-        assertThat(command(large, "build-1")).contains("nice", "-XX:+UseZGC", "-Xmx32768m");
-        assertThat(command(large, "serve-1")).contains("-XX:+UseZGC").doesNotContain("nice");
+        assertThat(command(large, "build-1")).contains("-XX:+UseZGC", "-Xmx32768m");
+        assertThat(command(large, "serve-1")).contains("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
     }
 
     @Test
@@ -34,7 +34,7 @@ class NodeLaunchTest {
                 .sum();
         assertThat(megabytes).isLessThan(8 << 10);
         assertThat(command(small, "serve-1")).contains("-XX:+UseSerialGC");
-        assertThat(command(small, "build-1")).doesNotContain("nice");
+        assertThat(command(small, "serve-1")).doesNotContain("-XX:+AlwaysPreTouch");
     }
 
     @Test

@@ -44,6 +44,10 @@ final class Meetings {
     private final RebaseRule rule;
     private final Terms terms;
     private final boolean keepsRuns;
+
+    /** Then a key that the upload's own files lack has the previous file's row. */
+    private final boolean isDifference;
+
     private final boolean keepsNotes;
     private long rebased;
     private long kept;
@@ -57,6 +61,7 @@ final class Meetings {
         this.rule = rule;
         this.terms = terms;
         this.keepsRuns = keepsRuns;
+        this.isDifference = replacement.changes() != null;
         this.keepsNotes = replacement.merged() != null;
     }
 
@@ -78,7 +83,7 @@ final class Meetings {
         Key key = batch.keys().get(index);
         Value stored = batch.entries().get(index);
         Row old = row(batch.old()[index], oldCells);
-        Row fresh = row(batch.fresh()[index], freshCells);
+        Row fresh = isDifference && batch.fresh()[index] == null ? old : row(batch.fresh()[index], freshCells);
         Notes known = Notes.decode(batch.notes()[index]);
         Value carried = batch.restored()[index];
         Entry restored = carried == null ? null : carried.entry(freshCells, fresh);

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * the edits of the keys that it names.
  */
 public final class Rebaser {
-    private static final int PARTITIONS_AT_ONCE = 4;
+    /** A partition's entries are this part of a run's file. With all that it writes, it takes about two such files of memory. */
+    private static final int PARTITION_SHARE = 4;
 
     private final Node node;
     private final TableName name;
@@ -133,14 +134,16 @@ public final class Rebaser {
                             : soFar.keepsRuns());
             this.sliceBits = Slice.bitsFor(walked, node.sizes().sliceBytes());
             this.partitionBits =
-                    Math.min(sliceBits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes() / PARTITIONS_AT_ONCE));
+                    Math.min(sliceBits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes() / PARTITION_SHARE));
         }
 
         Rebased run() {
             RunWriter edits = new RunWriter(node, objects, table.hash(), partitionBits);
             RunWriter notes = new RunWriter(node, objects, table.hash(), partitionBits);
             RunWriter report = new RunWriter(node, objects, table.hash(), partitionBits);
-            Tasks.forEach(node.scheduler(), 1 << partitionBits, PARTITIONS_AT_ONCE, partition -> {
+            int atOnce =
+                    Math.clamp(node.settings().cacheBytes() / 2 / node.sizes().runFileBytes(), 4, 32);
+            Tasks.forEach(node.scheduler(), 1 << partitionBits, atOnce, partition -> {
                 Meetings meetings = new Meetings(table, replacement, rule, soFar.terms(), keepsRuns);
                 for (Slice slice : new Slice(partitionBits, partition).split(sliceBits)) {
                     meet(read(slice), meetings);
@@ -156,7 +159,7 @@ public final class Rebaser {
         /** The rows of a row set come a few megabytes at a time, however small their entries. */
         private void meet(Meetings.Batch batch, Meetings meetings) {
             FileRows.Source old = FileRows.Source.of(name, table);
-            FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.fileOver(table));
+            FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.file());
             for (int next = 0; next < batch.keys().size(); ) {
                 int from = next;
                 var oldEnd = node.scheduler()
@@ -207,7 +210,7 @@ public final class Rebaser {
             var notes = find.apply(Run.layers(table.base().notes()));
             var restored = find.apply(Run.layers(replacement.carried()));
             var old = find.apply(table.base().file().layers());
-            var fresh = find.apply(replacement.fileOver(table).layers());
+            var fresh = find.apply(replacement.file().layers());
             return new Meetings.Batch(
                     keys,
                     entries,

@@ -83,7 +83,10 @@ final class Difference {
         this.duplicates = duplicates;
         int bits = Slice.bitsToSplit(
                 bytes, Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes()));
-        this.runBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes() / 4));
+        // Each partition is one thread's work.
+        long partitionBytes = Math.clamp(
+                bytes / AT_ONCE, node.sizes().runFileBytes() / 32, node.sizes().runFileBytes() / 4);
+        this.runBits = Math.min(bits, Slice.bitsToSplit(bytes, partitionBytes));
         this.fresh = new RecordSorter(view.hash(), bits);
         this.doubtful = new RecordSorter(view.hash(), bits);
     }

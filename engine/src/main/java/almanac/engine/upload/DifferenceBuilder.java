@@ -90,10 +90,7 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Likeness l
         }
         FileRef first = fresh.files().getFirst();
         byte[] packed = node.await(node.files().readOnce(first, ObjectStore.Lane.BULK));
-        int frameEnd =
-                RowFile.HEADER_BYTES + RowFile.frameBytes(packed, RowFile.HEADER_BYTES, RowFile.framesEnd(first));
-        return likeness.looksAlike(table, each -> RowFile.readFrames(packed, RowFile.HEADER_BYTES, frameEnd, each))
-                && likeness.tryToOpen(table);
+        return likeness.looksAlike(table, packed, RowFile.HEADER_BYTES) && likeness.tryToOpen(table);
     }
 
     private <T> T withPrevious(Function<LocalTables.Local, T> work) {

@@ -9,7 +9,7 @@ import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Tasks;
 import almanac.format.FileLayer;
 import almanac.format.Key;
-import almanac.format.Records;
+import almanac.format.RowFile;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -17,9 +17,9 @@ import almanac.format.TableView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,7 @@ final class Likeness implements AutoCloseable {
     private LocalTables.@Nullable Local previous;
     private FileLayer openedFile = FileLayer.EMPTY;
     private volatile @Nullable TableView view;
+    private boolean isOpening;
     private boolean isOver;
     private boolean isClosed;
     private long freshBytes;
@@ -72,7 +73,7 @@ final class Likeness implements AutoCloseable {
     }
 
     boolean isComparing() {
-        return view != null || (deciding != null && !deciding.isDone());
+        return view != null || isOpening;
     }
 
     /** Takes each chunk in turn, and returns it compared if that has come to be worth while. */
@@ -95,10 +96,10 @@ final class Likeness implements AutoCloseable {
         return schema.equals(table.base().schema()) && upload.renames(table).isEmpty();
     }
 
-    /** Whether the table's file has most of some rows, as they are. False if that can't be found out cheaply. */
-    boolean looksAlike(Table table, Consumer<Consumer<Records>> rows) {
+    /** Whether the table's file has most rows of the frame at an offset, as they are. False if that can't be found out cheaply. */
+    boolean looksAlike(Table table, byte[] packed, int offset) {
         Map<Key, byte[]> sample = new LinkedHashMap<>();
-        rows.accept(at -> {
+        RowFile.readFrames(packed, offset, offset + RowFile.frameBytes(packed, offset, packed.length - offset), at -> {
             while (sample.size() < SAMPLE_ROWS && at.next()) {
                 sample.put(Key.of(table.hash(), at.key()), at.value());
             }
@@ -169,25 +170,31 @@ final class Likeness implements AutoCloseable {
     }
 
     private Matched compare(Matched chunk, Table table) {
-        if (!isComparing() && freshBytes >= nextSampleBytes) {
+        boolean isFirst = deciding == null;
+        if ((deciding == null || deciding.isDone()) && view == null && freshBytes >= nextSampleBytes) {
             nextSampleBytes = 2 * freshBytes + node.sizes().rowFileBytes();
-            deciding = node.scheduler().spawn(() -> looksAlike(table, chunk.fresh()::forEach) && begin(table));
+            deciding = node.scheduler()
+                    .spawn(() -> looksAlike(table, chunk.fresh().frames().getFirst(), 0) && begin(table));
         }
-        if (deciding != null) {
+        // A file that didn't start alike seldom becomes so, and doesn't wait for its later samples.
+        if (deciding != null && (isFirst || isOpening)) {
             node.scheduler().awaitDone(deciding, CHUNK_PAUSE_MILLIS);
         }
         TableView compared = view;
-        return compared == null
-                ? chunk
-                : node.compute(() -> {
-                    Matched.Handler handler = new Matched.Handler(compared);
-                    chunk.fresh().forEach(records -> handler.accept(records.array(), records.limit(), 0));
-                    return handler.finish();
-                });
+        if (compared == null) {
+            return chunk;
+        }
+        List<CompletableFuture<Matched>> pieces = chunk.fresh().frames().stream()
+                .map(frame -> node.scheduler().compute(() -> Matched.again(frame, compared)))
+                .toList();
+        return Matched.joined(pieces.stream().map(node::await).toList());
     }
 
     private boolean begin(Table table) {
-        if (tryToOpen(table) && !isOver) {
+        isOpening = !isOver;
+        boolean isOpen = isOpening && tryToOpen(table);
+        isOpening = false;
+        if (isOpen && !isOver) {
             view = open(table).view();
         } else {
             stop();

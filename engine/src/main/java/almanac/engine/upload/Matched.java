@@ -1,10 +1,13 @@
 package almanac.engine.upload;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.port.RowParser;
 import almanac.format.Records;
 import almanac.format.RowFile;
 import almanac.format.RowMatcher;
 import almanac.format.TableView;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -15,6 +18,28 @@ import org.roaringbitmap.RoaringBitmap;
  * @param repeated null if it was not compared with the previous file
  */
 record Matched(RowFile.Frames fresh, @Nullable RoaringBitmap repeated) {
+    /** Compares a frame that was packed before the previous file was at hand. */
+    static Matched again(byte[] frame, TableView previous) {
+        Handler handler = new Handler(previous);
+        RowFile.readFrames(frame, 0, frame.length, records -> handler.accept(records.array(), records.limit(), 0));
+        return handler.finish();
+    }
+
+    /** Of pieces that were all compared. */
+    static Matched joined(List<Matched> pieces) {
+        RowFile.Frames fresh = new RowFile.Frames(
+                pieces.stream()
+                        .flatMap(piece -> piece.fresh().frames().stream())
+                        .toList(),
+                pieces.stream().mapToInt(piece -> piece.fresh().rows()).sum(),
+                pieces.stream().mapToInt(piece -> piece.fresh().recordBytes()).sum());
+        return new Matched(
+                fresh,
+                RoaringBitmap.or(pieces.stream()
+                        .map(piece -> requireNonNull(piece.repeated()))
+                        .iterator()));
+    }
+
     /** Packs a chunk's rows, after comparing them if it is given a view of the previous file. */
     static final class Handler implements RowParser.Handler<Matched> {
         private final RowFile.Packer packer = new RowFile.Packer();

@@ -123,7 +123,7 @@ public final class CopyFolder implements MappedFiles {
         this.blanks = new Blanks(folder, disk);
         this.store = store;
         this.neighbours = neighbours;
-        this.downloads = new FairQueue("copy-download-", threads);
+        this.downloads = new FairQueue("copy-download", threads);
         upkeep.scheduleWithFixedDelay(packed::dropOld, 1, 1, TimeUnit.SECONDS);
         upkeep.scheduleWithFixedDelay(blanks::dropIfIdle, 1, 1, TimeUnit.SECONDS);
     }

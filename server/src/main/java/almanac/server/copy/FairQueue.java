@@ -1,5 +1,6 @@
 package almanac.server.copy;
 
+import almanac.server.store.Threads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -14,8 +15,7 @@ final class FairQueue {
     private final LinkedHashMap<Long, Deque<Runnable>> waiting = new LinkedHashMap<>();
 
     FairQueue(String name, int threadCount) {
-        threads = Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().daemon().name(name, 1).factory());
+        threads = Executors.newFixedThreadPool(threadCount, Threads.yielding(name));
     }
 
     Executor of(long owner) {

@@ -4,19 +4,15 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import almanac.server.store.Libc;
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** Linux reads megabytes around each page of a mapping that it lacks, where a lookup needs that page alone. */
 final class ReadAhead {
     private static final int MADV_RANDOM = 1;
-    private static final MethodHandle MADVISE = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
-                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MADVISE = Libc.function("madvise", ADDRESS, JAVA_LONG, JAVA_INT);
 
     private ReadAhead() {}
 

@@ -20,7 +20,7 @@ final class StreamedBody implements Body {
     private static final int MAX_PIECE_BYTES = (4 << 20) - 64;
 
     private static final int FIRST_PIECE_BYTES = 256 << 10;
-    private static final int PIECES_AHEAD = 2;
+    private static final int PIECES_AHEAD = 3;
 
     /** A reader that has waited this long gets what there is. */
     private static final long GATHER_MILLIS = 250;

@@ -26,6 +26,7 @@ import almanac.server.resp.RespServer;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
+import almanac.server.store.Threads;
 import almanac.server.store.Trash;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -45,8 +46,8 @@ import java.util.Map;
  */
 public final class RunningNode implements AutoCloseable {
     private static final long DAY_SECONDS = 24 * 60 * 60;
-    /** Enough to keep up with one connection and one disk. More work in bursts, behind which lookups wait for a core. */
-    private static final int BUILD_THREADS_BESIDE_LOOKUPS = 8;
+    /** Enough to keep up with one connection. More work in bursts, behind which lookups wait for a core. */
+    private static final int BUILD_THREADS_BESIDE_LOOKUPS = 10;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
@@ -70,7 +71,11 @@ public final class RunningNode implements AutoCloseable {
         int cores = Runtime.getRuntime().availableProcessors();
         Path folder = cluster.folderOf(self);
         Needs.proveDescriptors();
-        TaskScheduler scheduler = new TaskScheduler(Math.clamp(cores / 2, 2, 16));
+        int workers = Math.clamp(cores / 2, 2, 16);
+        // In any other role, edits or lookups may be waiting for what is computed.
+        TaskScheduler scheduler = self.roles().equals(List.of(Role.BUILD))
+                ? new TaskScheduler(workers, Threads.yielding("compute"))
+                : new TaskScheduler(workers);
         PeerNetwork network = PeerNetwork.of(cluster, self);
         Roster roster = own(new Roster(cluster, self.id()));
         // A store's folder may be a volume of its own, and its mark must go where it goes.
@@ -118,7 +123,7 @@ public final class RunningNode implements AutoCloseable {
                 Neighbours.overHttp(id -> roster.current().node(id), network),
                 (int) cluster.setting(
                         "copy_threads",
-                        Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8)),
+                        Math.clamp(cores * 2 / 3 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8)),
                 Trash.bytesPerSecond(cluster));
         // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
         long budgetBytes =

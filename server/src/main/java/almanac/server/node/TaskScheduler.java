@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -29,11 +30,14 @@ public final class TaskScheduler implements Scheduler {
     private final Troubles troubles = new Troubles(this::monotonicMillis);
 
     public TaskScheduler(int workerThreads) {
+        this(workerThreads, Thread.ofPlatform().daemon().name("compute-", 1).factory());
+    }
+
+    public TaskScheduler(int workerThreads, ThreadFactory threads) {
         timers = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().daemon().name("timers").factory());
         timers.setRemoveOnCancelPolicy(true);
-        workers = Executors.newFixedThreadPool(
-                workerThreads, Thread.ofPlatform().daemon().name("compute-", 1).factory());
+        workers = Executors.newFixedThreadPool(workerThreads, threads);
     }
 
     @Override

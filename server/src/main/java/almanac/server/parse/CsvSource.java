@@ -54,6 +54,10 @@ final class CsvSource implements RowParser.Source {
 
     private volatile @Nullable Header header;
     private volatile boolean small = true;
+
+    /** Asked for ahead, so that a large file's reader needn't wait for the event loop between two pieces. */
+    private @Nullable CompletableFuture<byte[]> nextPiece;
+
     private Slice afterHeader = Slice.of(new byte[0]);
 
     CsvSource(Body body, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory) {
@@ -151,8 +155,9 @@ final class CsvSource implements RowParser.Source {
             deliver(phase, text);
             return;
         }
-        await(phase, body.next(), piece -> {
+        await(phase, nextPiece == null ? body.next() : nextPiece, piece -> {
             small &= piece.length <= TextMemory.SMALL_UPLOAD_BYTES;
+            nextPiece = small || piece.length == 0 ? null : body.next();
             input.feed(piece);
             step(phase);
         });

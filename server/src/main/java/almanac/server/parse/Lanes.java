@@ -1,5 +1,6 @@
 package almanac.server.parse;
 
+import almanac.server.store.Threads;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -21,9 +22,9 @@ final class Lanes implements AutoCloseable {
     final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, named("timer"));
 
     Lanes(int threads) {
-        quick = pool("quick", Math.max(2, threads / 4));
-        reading = pool("reading", threads);
-        bulk = pool("bulk", threads);
+        quick = pool(named("quick"), Math.max(2, threads / 4));
+        reading = pool(named("reading"), threads);
+        bulk = pool(Threads.yielding("parse-bulk"), threads);
         timer.setRemoveOnCancelPolicy(true);
     }
 
@@ -33,9 +34,9 @@ final class Lanes implements AutoCloseable {
         List.of(quick, reading, bulk).forEach(ExecutorService::shutdown);
     }
 
-    private static ExecutorService pool(String name, int threads) {
+    private static ExecutorService pool(ThreadFactory factory, int threads) {
         ThreadPoolExecutor pool =
-                new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), named(name));
+                new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
         // Only a closed pool rejects, and sources may still be closed after it.
         pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);

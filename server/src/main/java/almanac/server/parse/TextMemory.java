@@ -20,7 +20,7 @@ final class TextMemory {
     /** Each thread's own buffers take about two chunks more. */
     TextMemory(long memoryBytes, int threads) {
         chunkBytes = Math.clamp(memoryBytes / 8 / threads, 64 << 10, 4 << 20);
-        limitBytes = Math.min(memoryBytes / 2, 4L * chunkBytes * threads);
+        limitBytes = Math.min(memoryBytes / 2, 8L * chunkBytes * threads);
     }
 
     /** The text that is parsed as one task. */

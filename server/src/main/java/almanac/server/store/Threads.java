@@ -3,11 +3,14 @@ package almanac.server.store;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import almanac.engine.ErrorCode;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
 
@@ -15,7 +18,25 @@ import java.util.function.Supplier;
 public final class Threads {
     private static final int MAX_WAITING_TASKS = 65_536;
 
+    /** With hardly any cores, work that gave way would starve. */
+    private static final int BULK_NICENESS = Runtime.getRuntime().availableProcessors() > 2 ? 10 : 0;
+
+    private static final MethodHandle NICE = Libc.function("nice", ValueLayout.JAVA_INT);
+
     private Threads() {}
+
+    /** Daemon threads for bulk work, which give way to those of lookups and edits. Linux keeps a priority for each thread. */
+    public static ThreadFactory yielding(String name) {
+        ThreadFactory threads = Thread.ofPlatform().name(name + "-", 1).daemon().factory();
+        return work -> threads.newThread(() -> {
+            try {
+                int _ = (int) NICE.invokeExact(BULK_NICENESS);
+            } catch (Throwable e) {
+                throw new IllegalStateException(e);
+            }
+            work.run();
+        });
+    }
 
     /** Daemon threads, started as needed, behind a bounded queue. */
     public static ExecutorService pool(String name, int threads) {

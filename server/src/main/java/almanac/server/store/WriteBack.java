@@ -6,9 +6,6 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -20,9 +17,10 @@ final class WriteBack {
     private static final int READ_ONLY = 0;
     private static final int WAIT_WRITE_AND_WAIT = 7;
 
-    private static final MethodHandle OPEN = libc("open", ADDRESS, JAVA_INT);
-    private static final MethodHandle CLOSE = libc("close", JAVA_INT);
-    private static final MethodHandle SYNC_RANGE = libc("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle OPEN = Libc.function("open", ADDRESS, JAVA_INT);
+    private static final MethodHandle CLOSE = Libc.function("close", JAVA_INT);
+    private static final MethodHandle SYNC_RANGE =
+            Libc.function("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
     private WriteBack() {}
 
@@ -40,11 +38,5 @@ final class WriteBack {
         if (descriptor < 0) {
             throw new IOException(file + " can't be opened; raise the limit on open files");
         }
-    }
-
-    private static MethodHandle libc(String name, MemoryLayout... arguments) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
     }
 }
