@@ -1,5 +1,7 @@
 package almanac.engine.catalog;
 
+import java.util.function.Function;
+
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,13 @@ public final class Transaction {
         byte[] bytes = value == null ? null : record.family().encoder().apply(value);
         updates.add(new PointerStore.Update(record.key(), bytes));
         return require(record.unchanged());
+    }
+
+    /** Writes a record, provided that it has this value, whatever its generation. Only for values that never come back. */
+    public <T> Transaction replaceValue(Versioned<T> record, T value) {
+        Function<T, byte[]> encoder = record.family().encoder();
+        updates.add(new PointerStore.Update(record.key(), encoder.apply(value), encoder.apply(record.get())));
+        return this;
     }
 
     /** Deletes a record, provided that it is unchanged. */

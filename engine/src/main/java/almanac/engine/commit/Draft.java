@@ -232,13 +232,12 @@ final class Draft {
         int freshBytes = pack.size() - freshStart;
         Table placed = new Table(snapshot, base);
         Pointer pointer = Pointer.to(placed, pack.add(snapshot.encode()), freshBytes);
-        return new Placed(
-                placed,
-                pointer,
-                transaction
-                        .replace(before.pointer(), pointer)
-                        .require(pack.guard())
-                        .toSwap());
+        if (before.isInFlight()) {
+    transaction.replaceValue(before.pointer(), pointer);
+} else {
+    transaction.replace(before.pointer(), pointer);
+}
+return new Placed(placed, pointer, transaction.require(pack.guard()).toSwap());
     }
 
     /** Adds each inline file to the pack once, however often it is named. */

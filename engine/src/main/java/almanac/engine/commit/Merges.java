@@ -1,5 +1,8 @@
 package almanac.engine.commit;
 
+import almanac.format.Table;
+import java.util.concurrent.CompletableFuture;
+
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
@@ -53,29 +56,29 @@ final class Merges {
         return Slice.bitsFor(Run.layers(due), Long.MAX_VALUE) == 0 ? due : List.of();
     }
 
-    void startDue(TableWriter.Committed state) {
-        Snapshot snapshot = state.table().snapshot();
-        long generation = state.pointer().generation();
+    /** The runs are set aside at once. The merges begin when the table's generation is known, unless that is 0. */
+    void startDue(Table table, CompletableFuture<Long> generation) {
+        Snapshot snapshot = table.snapshot();
         for (List<Run> runs : List.of(snapshot.edits(), snapshot.outcomes())) {
             List<Run> inputs = Tiers.due(free(runs), Long.MAX_VALUE);
             if (!inputs.isEmpty() && (runs.size() > MAX_RUNS || !dueInline(runs).equals(inputs))) {
                 start(inputs, generation);
             }
         }
-        List<Run> differences = state.table().base().file().differences();
+        List<Run> differences = table.base().file().differences();
         List<Run> due = differences.size() < Tiers.FAN_IN ? List.of() : Tiers.due(free(differences), Long.MAX_VALUE);
         if (!due.isEmpty()) {
             start(due, generation);
         }
     }
 
-    private void start(List<Run> inputs, long generation) {
+    private void start(List<Run> inputs, CompletableFuture<Long> generation) {
         busy.addAll(inputs);
         debt.addAndGet(inputs.size());
         node.scheduler().start("merge", () -> {
-            Compactor.Merge merge = new Compactor.Merge(name, generation, inputs);
+            Compactor.Merge merge = new Compactor.Merge(name, node.await(generation), inputs);
             // Tried again at once, because newer merges would keep these runs from being chosen again.
-            if (IntStream.range(0, ATTEMPTS).noneMatch(_ -> attempt(merge))) {
+            if (merge.generation() != 0 && IntStream.range(0, ATTEMPTS).noneMatch(_ -> attempt(merge))) {
                 node.scheduler().sleep(500);
             }
             inputs.forEach(busy::remove);

@@ -1,5 +1,9 @@
 package almanac.engine.commit;
 
+import org.slf4j.Logger;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
+
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Commits the writes to one table, a batch at a time. What happens to an edit:
  *
  * <ol>
- *   <li>It waits while the table's last commit is in flight, and forms a batch with the edits that wait with it.
+ *   <li>It waits until the table's last pack has left, and forms a batch with the edits that wait with it.
  *   <li>{@link RowEdits} looks up its idempotency key, checks it, and enters it in a {@link Draft}.
  *   <li>The draft's files and snapshot join the open pack of {@link Packs}, beside those of other tables.
  *   <li>The pack is saved, then the table's pointer is swapped, and then the edit is answered.
@@ -36,9 +40,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If the swap fails or gets no answer, the batch starts over. Either its next swap applies, which fences the first, or
  * it comes to read a snapshot in which it finds its own outcomes. So no outcome rests on a guess.
+ *
+ * <p>A batch of edits may <em>follow</em> one that is still in flight: it is drafted on that one's snapshot, and its swap
+ * requires that one's pointer, which no other swap ever writes. So whatever fences a batch fences all that follow it. A
+ * follower that meets any trouble goes back to the queue.
  */
 final class TableWriter {
-    private static final long PATIENCE_MILLIS = 5000;
+    private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
+private static final long PATIENCE_MILLIS = 5000;
     private static final long BATCH_BYTES = 8 << 20;
 
     private final Node node;
@@ -49,13 +58,26 @@ final class TableWriter {
     private final Deque<Waiting> queue = new ArrayDeque<>(2);
     private final Merges merges;
 
-    private boolean running;
+    private int tasks;
+    /** The last commit in flight, while another may follow it. */
+    private @Nullable Flight last;
+    /** How many commits have failed. One that was drafted before the latest of those gets no follower. */
+    private long failures;
+
     private @Nullable Committed state;
     private long surveyedGeneration;
     private boolean surveyedLoss;
 
-    /** The table as of a generation of its pointer. */
-    record Committed(Versioned<Pointer> pointer, Table table) {}
+    /** The table as of a generation of its pointer. If it is in flight, the generation is an earlier one. */
+    record Committed(Versioned<Pointer> pointer, Table table, boolean isInFlight) {
+        Committed(Versioned<Pointer> pointer, Table table) {
+            this(pointer, table, false);
+        }
+    }
+
+    /** A placed draft. {@code generation} is its swap's revision, or 0 if that isn't known to have applied. */
+    private record Flight(
+            Committed next, CompletableFuture<Boolean> left, CompletableFuture<SwapResult> result, CompletableFuture<Long> generation) {}
 
     TableWriter(Node node, Packs packs, Budget budget, History history, TableName name, Merges merges) {
         this.node = node;
@@ -68,18 +90,41 @@ final class TableWriter {
 
     void add(Waiting waiting) {
         queue.add(waiting);
-        if (!running) {
-            running = true;
-            node.scheduler().start("commit", this::drain);
-        }
+        carryOn();
     }
 
     boolean isIdle() {
-        return !running && merges.areIdle();
+        return tasks == 0 && merges.areIdle();
+    }
+
+    private void carryOn() {
+        Flight ahead = last;
+        if (ahead != null && isEditNext()) {
+            last = null;
+            start(() -> follow(ahead));
+        } else if (tasks == 0 && !queue.isEmpty()) {
+            start(this::drain);
+        }
+    }
+
+    private void start(Runnable task) {
+        tasks++;
+        node.scheduler().start("commit", () -> {
+            try {
+                task.run();
+            } finally {
+                tasks--;
+                carryOn();
+            }
+        });
+    }
+
+    private boolean isEditNext() {
+        return !queue.isEmpty() && queue.element().isEdit();
     }
 
     private void drain() {
-        while (!queue.isEmpty()) {
+        while (tasks == 1 && !queue.isEmpty()) {
             List<Waiting> batch = takeBatch();
             try {
                 commitDespiteDamage(batch);
@@ -89,7 +134,7 @@ final class TableWriter {
                 batch.forEach(waiting -> waiting.outcome().completeExceptionally(failure));
             }
         }
-        running = false;
+        
     }
 
     /** Edits go together, and anything else alone. While merges are behind, only what may overtake goes. */
@@ -106,18 +151,19 @@ final class TableWriter {
                 queue.remove(next.get());
                 return List.of(next.get());
             }
-            merges.startDue(requireNonNull(state));
+            merges.startDue(requireNonNull(state).table(), CompletableFuture.completedFuture(state.pointer().generation()));
             node.scheduler().sleep(20);
         }
-        List<Waiting> batch = new ArrayList<>();
-        long bytes = 0;
+        return takeNext();
+    }
+
+    private List<Waiting> takeNext() {
+        List<Waiting> batch = new ArrayList<>(); long bytes = 0;
         do {
             bytes += queue.element().bytes();
             batch.add(queue.remove());
         } while (batch.getFirst().isEdit()
-                && !queue.isEmpty()
-                && queue.element().isEdit()
-                && bytes < BATCH_BYTES);
+                && isEditNext() && bytes < BATCH_BYTES);
         return batch;
     }
 
@@ -179,7 +225,7 @@ final class TableWriter {
                 node.settings().seed(),
                 this::draftOn,
                 on -> new TableOperations(node, history, on));
-        if (!isPatient(waiting) || !swap(draft)) {
+        if (!isPatient(waiting) || !swap(draft, false)) {
             throw tooSlow();
         }
         return true;
@@ -195,14 +241,48 @@ final class TableWriter {
             Draft draft = draftOn(load());
             try (Charge charge = budget.open(name.tenant())) {
                 List<Outcome> outcomes = prepare(draft, open, charge);
-                if (!draft.hasChanges() || swap(merged(draft, open.getFirst()))) {
-                    for (int index = 0; index < outcomes.size(); index++) {
-                        open.get(index).outcome().complete(outcomes.get(index));
-                    }
-                    open.subList(0, outcomes.size()).clear();
+                boolean mayBeFollowed = open.getFirst().isEdit() && outcomes.size() == open.size();
+                if (!draft.hasChanges() || swap(merged(draft, open.getFirst()), mayBeFollowed)) {
+                    answer(open, outcomes);
                 }
             }
         }
+    }
+
+    /** One try at the edits that are next, on top of a commit that may yet fail. */
+    private void follow(Flight ahead) {
+        long failuresBefore = failures;
+        node.await(ahead.left());
+        if (failures != failuresBefore || !isEditNext()) {
+            return;
+        }
+        List<Waiting> open = takeNext();
+        try (Charge charge = budget.open(name.tenant())) {
+            if (dropOverdue(open)) {
+                Draft draft = draftOn(ahead.next());
+                List<Outcome> outcomes = prepare(draft, open, charge);
+                Flight flight = ahead;
+                if (draft.hasChanges()) {
+                    flight = launch(merged(draft, open.getFirst()), failures == failuresBefore && outcomes.size() == open.size());
+                    land(flight);
+                }
+                if (node.await(flight.generation()) != 0) {
+                    answer(open, outcomes);
+                }
+            }
+        } catch (RuntimeException e) {
+            // It may have asked for a file that isn't saved yet. A batch that goes alone meets and explains any real fault.
+            LOG.debug("Edits to {} could not follow a commit in flight", name, e);
+        } finally {
+            open.reversed().forEach(queue::addFirst);
+        }
+    }
+
+    private static void answer(List<Waiting> open, List<Outcome> outcomes) {
+        for (int index = 0; index < outcomes.size(); index++) {
+            open.get(index).outcome().complete(outcomes.get(index));
+        }
+        open.subList(0, outcomes.size()).clear();
     }
 
     /** The outcomes of the first writes, and usually of all. */
@@ -233,21 +313,49 @@ final class TableWriter {
     }
 
     /** Returns whether the draft is known to be committed. */
-    private boolean swap(Draft draft) {
-        Packs.Pack pack = packs.open();
-        Draft.Placed placed = draft.placeIn(pack);
-        switch (node.await(pack.swapWhenSaved(placed.swap()))) {
-            case SwapResult.Applied(long revision) -> {
-                Versioned<Pointer> pointer =
-                        new Versioned<>(Pointer.FAMILY, name.toString(), revision, placed.pointer());
-                state = new Committed(pointer, placed.table());
-                merges.startDue(state);
+    private boolean swap(Draft draft, boolean mayBeFollowed) {
+        switch (land(launch(draft, mayBeFollowed))) {
+            case SwapResult.Applied _ -> {
                 return true;
             }
             case SwapResult.Conflict(long revision) -> node.catalog().awaitRevision(revision);
             case SwapResult.Unknown _ -> node.scheduler().sleep(20);
         }
         return false;
+    }
+
+    private Flight launch(Draft draft, boolean mayBeFollowed) {
+        Packs.Pack pack = packs.open();
+        Draft.Placed placed = draft.placeIn(pack);
+        Flight flight = new Flight(
+                new Committed(pointer(draft.generation(), placed.pointer()), placed.table(), true),
+                pack.left(), pack.swapWhenSaved(placed.swap()), new CompletableFuture<>());
+        merges.startDue(placed.table(), flight.generation());
+        last = mayBeFollowed && !merges.areBehind(placed.table().snapshot()) ? flight : null;
+        carryOn();
+        return flight;
+    }
+
+    private SwapResult land(Flight flight) {
+        long generation = 0;
+        try {
+            SwapResult result = node.await(flight.result());
+            if (result instanceof SwapResult.Applied(long revision)) {
+                generation = revision;
+                if (state == null || state.pointer().generation() < revision) {
+                    state = new Committed(pointer(revision, flight.next().pointer().get()), flight.next().table());
+                }
+            }
+            return result;
+        } finally {
+            failures += generation == 0 ? 1 : 0;
+            last = generation == 0 || flight.equals(last) ? null : last;
+            flight.generation().complete(generation);
+        }
+    }
+
+    private Versioned<Pointer> pointer(long generation, Pointer value) {
+        return new Versioned<>(Pointer.FAMILY, name.toString(), generation, value);
     }
 
     /** The newest state that this node knows of. If it is old, the swap says so. */

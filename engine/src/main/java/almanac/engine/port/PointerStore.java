@@ -11,8 +11,16 @@ import org.jspecify.annotations.Nullable;
 public interface PointerStore {
     record Condition(String key, long generation) {}
 
-    /** A null value deletes the key. */
-    record Update(String key, byte @Nullable [] value) {}
+    /**
+     * A null value deletes the key.
+     *
+     * @param over one more condition: the value that the key must have. It lets a swap follow one that is still in flight
+     */
+    record Update(String key, byte @Nullable [] value, byte @Nullable [] over) {
+        public Update(String key, byte @Nullable [] value) {
+            this(key, value, null);
+        }
+    }
 
     /** Applies all its updates if all its conditions hold, and otherwise none. */
     record Swap(List<Condition> conditions, List<Update> updates) {}

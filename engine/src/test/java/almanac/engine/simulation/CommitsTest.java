@@ -60,7 +60,64 @@ class CommitsTest {
     }
 
     @Test
-    void writeWhoseSwapsGetNoAnswerIsLeftOpenAndNotRefused() {
+    void editFollowsACommitThatIsStillInFlight() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Network.Hold reply = scene.network.holdReplies(starting("swap table/"));
+            CompletableFuture<Long> first = scene.start(scene.edit(TABLE, Edit.Op.PUT, "new", "a=first"));
+            scene.cluster.within(1000, "the swap lands", () -> reply.count() == 1);
+            reply.stop();
+            assertThat(scene.patch("new", "a=second")).isEqualTo(3);
+            assertThat(first).isNotDone();
+            reply.release();
+            assertThat(scene.outside.await(first)).isEqualTo(2);
+            assertThat(scene.rows()).containsExactly("k0,1", "new,second");
+        });
+    }
+
+    @Test
+    void nothingIsAnsweredFromACommitThatNeverLands() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Machine committer = scene.committer();
+            Network.Hold swaps = scene.network.holdRequests(starting("swap table/").and(message -> message.from().equals(committer.id)));
+            Ask put = scene.edit(TABLE, Edit.Op.PUT, "new", "a=first");
+            List<CompletableFuture<Long>> edits = new ArrayList<>(List.of(scene.start(put)));
+            scene.cluster.within(500, "the swap is sent", () -> swaps.count() == 1);
+            edits.add(scene.start(put));
+            scene.outside.sleep(100);
+            edits.add(scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=second")));
+            scene.outside.sleep(100);
+            assertThat(edits).noneMatch(CompletableFuture::isDone);
+
+            committer.crash();
+            edits.forEach(scene.outside::await);
+            long version = scene.put("k0", "a=third");
+            swaps.release();
+            scene.outside.sleep(1000);
+            assertThat(scene.ledger.now().version()).isEqualTo(version);
+            assertThat(put.commits).hasSize(1);
+            assertThat(scene.rows()).containsExactly("k0,third", "new,first");
+        });
+    }
+
+    @Test
+    void followerThatOvertakesIsNotApplied() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            Network.Hold late = scene.network.holdRequests(starting("swap table/"));
+            CompletableFuture<Long> first = scene.start(scene.edit(TABLE, Edit.Op.PUT, "new", "a=first"));
+            scene.cluster.within(500, "the swap is sent", () -> late.count() == 1);
+            late.stop();
+            CompletableFuture<Long> second = scene.start(scene.edit(TABLE, Edit.Op.PUT, "k0", "a=second"));
+            scene.outside.sleep(200);
+            assertThat(scene.ledger.now().version()).isEqualTo(1);
+            late.release();
+            assertThat(List.of(scene.outside.await(first), scene.outside.await(second))).containsExactly(2L, 3L);
+        });
+    }
+
+    @Test void writeWhoseSwapsGetNoAnswerIsLeftOpenAndNotRefused() {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));
             Network.Hold swaps = scene.network.holdRequests(starting("swap table/"));
@@ -166,9 +223,8 @@ class CommitsTest {
     }
 
     @Test
-    void editsThatWaitTogetherShareAVersion() {
-        Scene.small(scene -> {
-            scene.replace("", file(1, "1"));
+    void editsThatWaitTogetherShareAVersion() { Scene.small(scene -> { scene.replace("", file(1, "1"));
+scene.front = scene.committer();
             IntStream.range(0, 100)
                     .mapToObj(row -> scene.start(scene.edit(TABLE, Edit.Op.PUT, "k" + row, "a=2")))
                     .toList()

@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import java.util.Arrays;
+
 import almanac.engine.catalog.Family;
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
@@ -100,7 +102,7 @@ final class FakePointers {
     }
 
     private PointerStore.SwapResult apply(PointerStore.Swap swap) {
-        if (!swap.conditions().stream().allMatch(condition -> generation(condition.key()) == condition.generation())) {
+        if (!swap.conditions().stream().allMatch(condition -> generation(condition.key()) == condition.generation()) || !swap.updates().stream().allMatch(this::fits)) {
             return new PointerStore.SwapResult.Conflict(revision());
         }
         long next = revision() + 1;
@@ -118,6 +120,11 @@ final class FakePointers {
         polls = new ArrayList<>();
         waiting.forEach(answer -> world.after(0, answer));
         return new PointerStore.SwapResult.Applied(next);
+    }
+
+    private boolean fits(PointerStore.Update update) {
+        PointerStore.Change held = map.get(update.key());
+        return update.over() == null || (held != null && Arrays.equals(held.value(), update.over()));
     }
 
     private void poll(long after, CompletableFuture<PointerStore.Changes> reply) {

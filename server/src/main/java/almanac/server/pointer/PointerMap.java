@@ -1,5 +1,7 @@
 package almanac.server.pointer;
 
+import java.util.Arrays;
+
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;
@@ -35,7 +37,7 @@ final class PointerMap {
         boolean[] applied = new boolean[swaps.size()];
         for (int number = 0; number < applied.length; number++) {
             Swap swap = swaps.get(number);
-            applied[number] = holds(swap.conditions());
+            applied[number] = holds(swap.conditions()) && fit(swap.updates());
             if (applied[number]) {
                 next++;
                 for (Update update : swap.updates()) {
@@ -76,6 +78,18 @@ final class PointerMap {
             Integer slot = slots.get(condition.key());
             if (condition.generation() != (slot == null ? 0 : entries.get(slot).generation())) {
                 return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean fit(List<Update> updates) {
+        for (Update update : updates) {
+            if (update.over() != null) {
+                Integer slot = slots.get(update.key());
+                if (slot == null || !Arrays.equals(entries.get(slot).value(), update.over())) {
+                    return false;
+                }
             }
         }
         return true;

@@ -23,6 +23,8 @@ final class Wire {
 
     static final int MAX_ENTRY_BYTES = 16 << 20;
     private static final int FORMAT_VERSION = 1;
+    /** Updates of version 1, which a log may still hold, have no value that they go over. */
+    private static final int ENTRY_VERSION = 2;
 
     /** What a log entry did. An entry with no swaps is a barrier. */
     record Outcome(long revision, List<SwapResult> results) {}
@@ -36,24 +38,25 @@ final class Wire {
             out.list(
                     swap.conditions(),
                     (condition, _) -> out.text(condition.key()).number(condition.generation()));
-            out.list(swap.updates(), (update, _) -> putValue(out.text(update.key()), update.value()));
+            out.list(swap.updates(), (update, _) -> { putValue(out.text(update.key()), update.value()); putValue(out, update.over()); });
         }
         return out.toBytes();
     }
 
     static byte[] entry(List<byte[]> swaps) {
-        Encoder out = new Encoder().number(FORMAT_VERSION);
+        Encoder out = new Encoder().number(ENTRY_VERSION);
         swaps.forEach(part -> out.raw(part, 0, part.length));
         return out.toBytes();
     }
 
     static List<Swap> readEntry(byte[] entry) {
-        Decoder in = new Decoder(entry).expectFormat(FORMAT_VERSION, "a pointer log entry");
+        boolean isFirstVersion = new Decoder(entry).number() == 1;
+Decoder in = new Decoder(entry).expectFormat(isFirstVersion ? 1 : ENTRY_VERSION, "a pointer log entry");
         List<Swap> swaps = new ArrayList<>();
         while (in.hasMore()) {
             swaps.add(new Swap(
                     in.list(_ -> new Condition(in.text(), in.number())),
-                    in.list(_ -> new Update(in.text(), readValue(in)))));
+                    in.list(_ -> new Update(in.text(), readValue(in), isFirstVersion ? null : readValue(in)))));
         }
         if (in.position() != entry.length) {
             throw new IllegalArgumentException("a pointer log entry is cut short");
