@@ -1,10 +1,9 @@
 package almanac.engine.catalog;
 
-import java.util.function.Function;
-
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one swap. */

@@ -233,11 +233,11 @@ final class Draft {
         Table placed = new Table(snapshot, base);
         Pointer pointer = Pointer.to(placed, pack.add(snapshot.encode()), freshBytes);
         if (before.isInFlight()) {
-    transaction.replaceValue(before.pointer(), pointer);
-} else {
-    transaction.replace(before.pointer(), pointer);
-}
-return new Placed(placed, pointer, transaction.require(pack.guard()).toSwap());
+            transaction.replaceValue(before.pointer(), pointer);
+        } else {
+            transaction.replace(before.pointer(), pointer);
+        }
+        return new Placed(placed, pointer, transaction.require(pack.guard()).toSwap());
     }
 
     /** Adds each inline file to the pack once, however often it is named. */

@@ -1,8 +1,5 @@
 package almanac.engine.commit;
 
-import almanac.format.Table;
-import java.util.concurrent.CompletableFuture;
-
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
@@ -10,11 +7,13 @@ import almanac.engine.upkeep.Compactor;
 import almanac.format.Run;
 import almanac.format.Slice;
 import almanac.format.Snapshot;
+import almanac.format.Table;
 import almanac.format.Tiers;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,5 @@
 package almanac.engine.commit;
 
-import org.slf4j.Logger;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.LoggerFactory;
-
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
@@ -26,7 +22,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commits the writes to one table, a batch at a time. What happens to an edit:
@@ -47,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableWriter {
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
-private static final long PATIENCE_MILLIS = 5000;
+    private static final long PATIENCE_MILLIS = 5000;
     private static final long BATCH_BYTES = 8 << 20;
 
     private final Node node;
@@ -77,7 +76,10 @@ private static final long PATIENCE_MILLIS = 5000;
 
     /** A placed draft. {@code generation} is its swap's revision, or 0 if that isn't known to have applied. */
     private record Flight(
-            Committed next, CompletableFuture<Boolean> left, CompletableFuture<SwapResult> result, CompletableFuture<Long> generation) {}
+            Committed next,
+            CompletableFuture<Boolean> left,
+            CompletableFuture<SwapResult> result,
+            CompletableFuture<Long> generation) {}
 
     TableWriter(Node node, Packs packs, Budget budget, History history, TableName name, Merges merges) {
         this.node = node;
@@ -134,7 +136,6 @@ private static final long PATIENCE_MILLIS = 5000;
                 batch.forEach(waiting -> waiting.outcome().completeExceptionally(failure));
             }
         }
-        
     }
 
     /** Edits go together, and anything else alone. While merges are behind, only what may overtake goes. */
@@ -151,19 +152,21 @@ private static final long PATIENCE_MILLIS = 5000;
                 queue.remove(next.get());
                 return List.of(next.get());
             }
-            merges.startDue(requireNonNull(state).table(), CompletableFuture.completedFuture(state.pointer().generation()));
+            merges.startDue(
+                    requireNonNull(state).table(),
+                    CompletableFuture.completedFuture(state.pointer().generation()));
             node.scheduler().sleep(20);
         }
         return takeNext();
     }
 
     private List<Waiting> takeNext() {
-        List<Waiting> batch = new ArrayList<>(); long bytes = 0;
+        List<Waiting> batch = new ArrayList<>();
+        long bytes = 0;
         do {
             bytes += queue.element().bytes();
             batch.add(queue.remove());
-        } while (batch.getFirst().isEdit()
-                && isEditNext() && bytes < BATCH_BYTES);
+        } while (batch.getFirst().isEdit() && isEditNext() && bytes < BATCH_BYTES);
         return batch;
     }
 
@@ -263,7 +266,9 @@ private static final long PATIENCE_MILLIS = 5000;
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 Flight flight = ahead;
                 if (draft.hasChanges()) {
-                    flight = launch(merged(draft, open.getFirst()), failures == failuresBefore && outcomes.size() == open.size());
+                    flight = launch(
+                            merged(draft, open.getFirst()),
+                            failures == failuresBefore && outcomes.size() == open.size());
                     land(flight);
                 }
                 if (node.await(flight.generation()) != 0) {
@@ -271,7 +276,8 @@ private static final long PATIENCE_MILLIS = 5000;
                 }
             }
         } catch (RuntimeException e) {
-            // It may have asked for a file that isn't saved yet. A batch that goes alone meets and explains any real fault.
+            // It may have asked for a file that isn't saved yet. A batch that goes alone meets and explains any real
+            // fault.
             LOG.debug("Edits to {} could not follow a commit in flight", name, e);
         } finally {
             open.reversed().forEach(queue::addFirst);
@@ -329,7 +335,9 @@ private static final long PATIENCE_MILLIS = 5000;
         Draft.Placed placed = draft.placeIn(pack);
         Flight flight = new Flight(
                 new Committed(pointer(draft.generation(), placed.pointer()), placed.table(), true),
-                pack.left(), pack.swapWhenSaved(placed.swap()), new CompletableFuture<>());
+                pack.left(),
+                pack.swapWhenSaved(placed.swap()),
+                new CompletableFuture<>());
         merges.startDue(placed.table(), flight.generation());
         last = mayBeFollowed && !merges.areBehind(placed.table().snapshot()) ? flight : null;
         carryOn();
@@ -343,7 +351,9 @@ private static final long PATIENCE_MILLIS = 5000;
             if (result instanceof SwapResult.Applied(long revision)) {
                 generation = revision;
                 if (state == null || state.pointer().generation() < revision) {
-                    state = new Committed(pointer(revision, flight.next().pointer().get()), flight.next().table());
+                    state = new Committed(
+                            pointer(revision, flight.next().pointer().get()),
+                            flight.next().table());
                 }
             }
             return result;

@@ -80,7 +80,8 @@ class CommitsTest {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));
             Machine committer = scene.committer();
-            Network.Hold swaps = scene.network.holdRequests(starting("swap table/").and(message -> message.from().equals(committer.id)));
+            Network.Hold swaps = scene.network.holdRequests(
+                    starting("swap table/").and(message -> message.from().equals(committer.id)));
             Ask put = scene.edit(TABLE, Edit.Op.PUT, "new", "a=first");
             List<CompletableFuture<Long>> edits = new ArrayList<>(List.of(scene.start(put)));
             scene.cluster.within(500, "the swap is sent", () -> swaps.count() == 1);
@@ -113,11 +114,13 @@ class CommitsTest {
             scene.outside.sleep(200);
             assertThat(scene.ledger.now().version()).isEqualTo(1);
             late.release();
-            assertThat(List.of(scene.outside.await(first), scene.outside.await(second))).containsExactly(2L, 3L);
+            assertThat(List.of(scene.outside.await(first), scene.outside.await(second)))
+                    .containsExactly(2L, 3L);
         });
     }
 
-    @Test void writeWhoseSwapsGetNoAnswerIsLeftOpenAndNotRefused() {
+    @Test
+    void writeWhoseSwapsGetNoAnswerIsLeftOpenAndNotRefused() {
         Scene.small(scene -> {
             scene.replace("", file(1, "1"));
             Network.Hold swaps = scene.network.holdRequests(starting("swap table/"));
@@ -223,8 +226,10 @@ class CommitsTest {
     }
 
     @Test
-    void editsThatWaitTogetherShareAVersion() { Scene.small(scene -> { scene.replace("", file(1, "1"));
-scene.front = scene.committer();
+    void editsThatWaitTogetherShareAVersion() {
+        Scene.small(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.front = scene.committer();
             IntStream.range(0, 100)
                     .mapToObj(row -> scene.start(scene.edit(TABLE, Edit.Op.PUT, "k" + row, "a=2")))
                     .toList()

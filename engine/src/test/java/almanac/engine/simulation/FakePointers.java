@@ -1,10 +1,9 @@
 package almanac.engine.simulation;
 
-import java.util.Arrays;
-
 import almanac.engine.catalog.Family;
 import almanac.engine.port.PointerStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -102,7 +101,8 @@ final class FakePointers {
     }
 
     private PointerStore.SwapResult apply(PointerStore.Swap swap) {
-        if (!swap.conditions().stream().allMatch(condition -> generation(condition.key()) == condition.generation()) || !swap.updates().stream().allMatch(this::fits)) {
+        if (!swap.conditions().stream().allMatch(condition -> generation(condition.key()) == condition.generation())
+                || !swap.updates().stream().allMatch(this::fits)) {
             return new PointerStore.SwapResult.Conflict(revision());
         }
         long next = revision() + 1;

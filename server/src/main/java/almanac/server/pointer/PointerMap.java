@@ -1,13 +1,12 @@
 package almanac.server.pointer;
 
-import java.util.Arrays;
-
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;
 import almanac.engine.port.PointerStore.Swap;
 import almanac.engine.port.PointerStore.Update;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

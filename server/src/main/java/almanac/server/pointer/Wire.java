@@ -38,7 +38,10 @@ final class Wire {
             out.list(
                     swap.conditions(),
                     (condition, _) -> out.text(condition.key()).number(condition.generation()));
-            out.list(swap.updates(), (update, _) -> { putValue(out.text(update.key()), update.value()); putValue(out, update.over()); });
+            out.list(swap.updates(), (update, _) -> {
+                putValue(out.text(update.key()), update.value());
+                putValue(out, update.over());
+            });
         }
         return out.toBytes();
     }
@@ -51,7 +54,7 @@ final class Wire {
 
     static List<Swap> readEntry(byte[] entry) {
         boolean isFirstVersion = new Decoder(entry).number() == 1;
-Decoder in = new Decoder(entry).expectFormat(isFirstVersion ? 1 : ENTRY_VERSION, "a pointer log entry");
+        Decoder in = new Decoder(entry).expectFormat(isFirstVersion ? 1 : ENTRY_VERSION, "a pointer log entry");
         List<Swap> swaps = new ArrayList<>();
         while (in.hasMore()) {
             swaps.add(new Swap(

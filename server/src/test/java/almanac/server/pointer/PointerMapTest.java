@@ -1,7 +1,5 @@
 package almanac.server.pointer;
 
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.port.PointerStore.Change;
@@ -15,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PointerMapTest {
@@ -58,17 +57,29 @@ class PointerMapTest {
         PointerMap map = new PointerMap(new Image(Position.FORMATTED, new Changes(0, true, List.of())), 1 << 20);
         byte[] one = {1};
         byte[] two = {2};
-        List<Swap> swaps = Stream.of(new Update("k", two, one), new Update("k", one), new Update("k", two, two), new Update("k", two, one), new Update("k", two, one))
-                .map(update -> new Swap(List.of(), List.of(update))).toList();
+        List<Swap> swaps = Stream.of(
+                        new Update("k", two, one),
+                        new Update("k", one),
+                        new Update("k", two, two),
+                        new Update("k", two, one),
+                        new Update("k", two, one))
+                .map(update -> new Swap(List.of(), List.of(update)))
+                .toList();
         byte[] outcome = map.apply(1, 2, Wire.readEntry(Wire.entry(List.of(Wire.swaps(swaps)))));
-        assertThat(Wire.readOutcome(outcome).results()).containsExactly(new SwapResult.Conflict(0), new SwapResult.Applied(1),
-                new SwapResult.Conflict(1), new SwapResult.Applied(2), new SwapResult.Conflict(2));
+        assertThat(Wire.readOutcome(outcome).results())
+                .containsExactly(
+                        new SwapResult.Conflict(0),
+                        new SwapResult.Applied(1),
+                        new SwapResult.Conflict(1),
+                        new SwapResult.Applied(2),
+                        new SwapResult.Conflict(2));
     }
 
     @Test
     void entryOfTheFirstVersionIsStillRead() {
         byte[] entry = {1, 1, 1, 'k', 7, 1, 1, 'k', 0};
-        assertThat(Wire.readEntry(entry)).containsExactly(new Swap(List.of(new Condition("k", 7)), List.of(new Update("k", null))));
+        assertThat(Wire.readEntry(entry))
+                .containsExactly(new Swap(List.of(new Condition("k", 7)), List.of(new Update("k", null))));
     }
 
     private Swap randomSwap() {
