@@ -54,17 +54,18 @@ public final class KeyedWrites {
 
     /**
      * Saves the outcome that {@code plan} returns, in one swap with the records that it changes, unless the key has an
-     * outcome. A refusal that it throws is saved too. It plans again if one of its records has changed.
+     * outcome. A refusal that it throws is saved too. It plans again if one of its records has changed. The mirror must
+     * have passed a barrier since the request came, as it has after {@link #earlier}.
      *
      * @return the key's outcome. A refusal is thrown
      */
     public Outcome once(TableName name, Request request, Function<Transaction, Outcome> plan) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-            node.catalog().sync();
             Outcome outcome = committer.apply(name, planned(request, plan));
             if (!(outcome instanceof Outcome.Fenced)) {
                 return unlessRefused(outcome);
             }
+            node.catalog().sync();
         }
         throw ErrorCode.UNAVAILABLE.because("Other requests keep changing the same thing. Try again.");
     }

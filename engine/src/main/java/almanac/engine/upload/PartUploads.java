@@ -152,6 +152,7 @@ public final class PartUploads {
             throw ErrorCode.INVALID_REQUEST.because("An upload has 1 to " + Limits.UPLOAD_PARTS + " parts.");
         }
         Request request = Request.of(caller, new Finish(id, parts));
+        node.catalog().sync();
         Outcome outcome = keyed.once(table, request, transaction -> freeze(table, id, parts, transaction));
         if (outcome instanceof Outcome.Ended ended) {
             return lastWord(ended);

@@ -94,7 +94,11 @@ final class Receiver {
                 sizes.rowFileBytes(),
                 upload.resumable() ? 0 : sizes.keyedBytes(),
                 file -> {
-                    if (upload.options().replaces() && !upload.options().dryRun() && !likeness.isComparing()) {
+                    boolean mayBeJoined = upload.resumable() && RowFileJoiner.isSmall(file, sizes);
+                    if (upload.options().replaces()
+                            && !upload.options().dryRun()
+                            && !likeness.isComparing()
+                            && !mayBeJoined) {
                         staging.offer(file, seed);
                     }
                 });

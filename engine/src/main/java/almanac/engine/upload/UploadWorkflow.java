@@ -115,8 +115,9 @@ final class UploadWorkflow {
     /** The parts are in order. */
     Replacement build(Schema schema, List<Received> parts) {
         checkSize(parts);
-        RowSet fresh =
-                new RowSet(parts.stream().flatMap(part -> part.files().stream()).toList());
+        List<FileRef> arrived =
+                parts.stream().flatMap(part -> part.files().stream()).toList();
+        RowSet fresh = new RowSet(upload.resumable() ? new RowFileJoiner(node, this::writer).join(arrived) : arrived);
         files = Math.max(1, fresh.files().size());
         boolean endsWithLineBreak =
                 parts.stream().noneMatch(part -> part.totals().endsInsideLine());
