@@ -22,11 +22,11 @@ final class Spread {
     static final int FEW_COPIES = 3;
 
     /** The files that one node receives at once. Each more lengthens the queue ahead of its lookups. */
-    private static final int RECEIVED_AT_ONCE = 3;
+    private static final int RECEIVED_AT_ONCE = 2;
     /** The same for a node that lags, which sends nothing and is waited for by all. */
     private static final int LAGGING_AT_ONCE = 5;
     /** More than are received, so that a file that few nodes have seldom waits for one of them. */
-    private static final int SENT_AT_ONCE = 4;
+    private static final int SENT_AT_ONCE = 3;
 
     /** A node that lacks so many more files than most is left to receive, so that it neither waits nor is waited for. */
     private static final int LAG_FILES = 6;
