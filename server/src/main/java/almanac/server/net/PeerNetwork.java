@@ -21,11 +21,8 @@ import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetworkOptions;
 import io.vertx.core.net.SocketAddress;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Set;
@@ -77,19 +74,7 @@ public final class PeerNetwork {
     }
 
     private static int bulkWindowBytes(ClusterConfig cluster) {
-        return (int) cluster.setting(
-                        "bulk_window_kib", cluster.spansHosts() && !kernelKeepsQueuesShort() ? BULK_WINDOW_KIB : 0)
-                << 10;
-    }
-
-    /** BBR sizes a connection's window by its round trip, where a fixed one starves the nodes that are slow to answer. */
-    private static boolean kernelKeepsQueuesShort() {
-        try {
-            return Files.readAllLines(Path.of("/proc/sys/net/ipv4/tcp_congestion_control")).stream()
-                    .anyMatch(name -> name.startsWith("bbr"));
-        } catch (IOException _) {
-            return false;
-        }
+        return (int) cluster.setting("bulk_window_kib", cluster.spansHosts() ? BULK_WINDOW_KIB : 0) << 10;
     }
 
     private PeerNetwork(
