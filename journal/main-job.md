@@ -1,5 +1,7 @@
 # The replace under load: bulk work runs no wider than its bottleneck
 
+These are the findings of release 0.1.0. [Row files](row-files.md) have since changed the job.
+
 Figures are from a 32-core AMD EPYC virtual machine that ran nothing else, on a shared host, with 128 GB, one virtual disk,
 and the copies on a RAM disk. The command is `bin/almanac bench replace --copies-dir /dev/shm --warm-up 20 --sample 20k`.
 No run had a wrong answer or a loss.

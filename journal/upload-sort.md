@@ -1,5 +1,7 @@
 # Sorting uploads: indexed runs under one memory budget
 
+[Row files](row-files.md) have replaced this design. Its code is in commit fdb2d03.
+
 Timings are from a shared 32-core virtual machine under a load of 10 to 60, with 20 sorter threads, scratch on a RAM disk,
 and `experiments/csv-fastcsv/SortBench.java`. They are single runs and only a rough guide.
 
