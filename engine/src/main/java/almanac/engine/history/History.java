@@ -1,5 +1,9 @@
 package almanac.engine.history;
 
+import java.util.List;
+import almanac.format.Base;
+import java.util.ArrayList;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
@@ -62,6 +66,23 @@ public final class History {
     /** A version whose rows can still be read, as far as the mirror knows. It may be that of a drop. */
     public Table at(TableName name, long version) {
         return unlessExpired(() -> node.snapshots().withBase(node.snapshots().snapshot(locateRows(name, version))));
+    }
+
+    /** The bases that a table has had after a version, newest first. Null if the history no longer has them all. */
+    public @Nullable List<Base> basesAfter(Table current, long version) {
+        List<Base> bases = new ArrayList<>();
+        for (Table table = current; table.base().version() > version; ) {
+            bases.add(table.base());
+            if (table.base().version() == version + 1) {
+                break;
+            }
+            Snapshot earlier = find(table.snapshot(), table.base().version() - 1);
+            if (earlier == null) {
+                return null;
+            }
+            table = node.snapshots().withBase(earlier);
+        }
+        return bases;
     }
 
     /** Pins a version of a table that existed then. */

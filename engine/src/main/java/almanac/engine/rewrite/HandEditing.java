@@ -1,5 +1,7 @@
 package almanac.engine.rewrite;
 
+import almanac.engine.history.History;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.AlmanacException;
@@ -66,6 +68,10 @@ public final class HandEditing {
 
     /** The run is inline. Throws the refusal, if there is one. */
     public Run run(Lane lane) {
+        List<Base> later = new History(node).basesAfter(table, base);
+        if (later == null || !later.stream().allMatch(next -> next.content() instanceof Base.Live live && live.renames().isEmpty())) {
+            throw conflict("The table may have been dropped, or its columns renamed, after version " + base + ". Export it again.");
+        }
         Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
         List<Key> keys = List.copyOf(changes.keySet());
         for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
@@ -91,11 +97,7 @@ public final class HandEditing {
     }
 
     private Map<Key, HandEdits.Change> sorted() {
-        if (table.base().version() > base
-                && table.base().content() instanceof Base.Live live
-                && !live.renames().isEmpty()) {
-            throw conflict("Columns were renamed after version " + base + ". Export the table again.");
-        }
+        
         int[] lost = IntStream.range(0, edits.columns().size())
                 .filter(cell -> Schema.indexOf(columns, edits.columns().get(cell)) < 0)
                 .toArray();

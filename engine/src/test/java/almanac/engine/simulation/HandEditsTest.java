@@ -73,6 +73,22 @@ class HandEditsTest {
     }
 
     @Test
+    void renameOrDropBeforeTheLatestUploadIsAConflict() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", "id,a,b", "k1,1,2").version();
+            scene.replace("rename=b:c", "id,a,c", "k1,1,2");
+            scene.replace("rename=a:b", "id,b,c", "k1,1,2");
+            scene.replace("", "id,b,c", "k1,1,2");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace(asEdits, "id,a,b", "k1,1,mine"));
+
+            String beforeTheDrop = "mode=edits&base=" + scene.snapshot().version();
+            scene.drop();
+            scene.replace("", "id,b,c", "k1,5,5");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace(beforeTheDrop, "id,b,c", "k1,1,mine"));
+        });
+    }
+
+    @Test
     void halfAnExportIsHeldBack() {
         Scene.nightly(scene -> {
             long base = scene.replace("", file(200, "x")).version();

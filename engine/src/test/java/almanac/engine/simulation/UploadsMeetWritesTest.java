@@ -1,5 +1,8 @@
 package almanac.engine.simulation;
 
+import almanac.engine.Role;
+import java.util.Set;
+
 import static almanac.engine.simulation.Scene.SHORT_HISTORY_MILLIS;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
@@ -212,6 +215,23 @@ class UploadsMeetWritesTest {
                     () -> CompletableFuture.failedFuture(ErrorCode.REQUEST_TIMEOUT.because("The connection was cut."));
             assertRefused(ErrorCode.REQUEST_TIMEOUT, () -> scene.call(engine -> Scene.replace(engine, ask, cut)));
             assertRefused(ErrorCode.CONFLICT, () -> scene.send(ask));
+        });
+    }
+
+    @Test
+    void dryRunSendsNothingToTheCopies() {
+        Scene.nightly(scene -> {
+            scene.replace("", Scene.file(1000, "1"));
+            scene.outside.sleep(500);
+            List<Machine> copies = scene.cluster.with(Role.SERVE);
+            List<Set<String>> before = copies.stream().map(copy -> Set.copyOf(copy.files.keySet())).toList();
+            scene.network.holdRequests(Scene.starting("Stage").or(Scene.starting("Index")));
+            long startMillis = scene.outside.world.nowMillis();
+
+            assertThat(scene.replace("dry_run=true", Scene.file(1000, "2")).preview().changed()).isEqualTo(1000);
+
+            assertThat(scene.outside.world.nowMillis() - startMillis).as("simulated time, with no staging to wait for").isLessThan(5000);
+            assertThat(copies.stream().map(copy -> Set.copyOf(copy.files.keySet()))).isEqualTo(before);
         });
     }
 
