@@ -1,9 +1,5 @@
 package almanac.engine.history;
 
-import java.util.List;
-import almanac.format.Base;
-import java.util.ArrayList;
-
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
@@ -12,10 +8,13 @@ import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.port.MissingObjectException;
+import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
 import almanac.format.Snapshot;
 import almanac.format.Table;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

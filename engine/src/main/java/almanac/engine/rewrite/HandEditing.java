@@ -1,7 +1,5 @@
 package almanac.engine.rewrite;
 
-import almanac.engine.history.History;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.AlmanacException;
@@ -10,6 +8,7 @@ import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.format.Base;
@@ -69,8 +68,12 @@ public final class HandEditing {
     /** The run is inline. Throws the refusal, if there is one. */
     public Run run(Lane lane) {
         List<Base> later = new History(node).basesAfter(table, base);
-        if (later == null || !later.stream().allMatch(next -> next.content() instanceof Base.Live live && live.renames().isEmpty())) {
-            throw conflict("The table may have been dropped, or its columns renamed, after version " + base + ". Export it again.");
+        if (later == null
+                || !later.stream()
+                        .allMatch(next -> next.content() instanceof Base.Live live
+                                && live.renames().isEmpty())) {
+            throw conflict("The table may have been dropped, or its columns renamed, after version " + base
+                    + ". Export it again.");
         }
         Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
         List<Key> keys = List.copyOf(changes.keySet());
@@ -97,7 +100,7 @@ public final class HandEditing {
     }
 
     private Map<Key, HandEdits.Change> sorted() {
-        
+
         int[] lost = IntStream.range(0, edits.columns().size())
                 .filter(cell -> Schema.indexOf(columns, edits.columns().get(cell)) < 0)
                 .toArray();

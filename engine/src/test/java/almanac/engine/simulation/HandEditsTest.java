@@ -75,7 +75,8 @@ class HandEditsTest {
     @Test
     void renameOrDropBeforeTheLatestUploadIsAConflict() {
         Scene.nightly(scene -> {
-            String asEdits = "mode=edits&base=" + scene.replace("", "id,a,b", "k1,1,2").version();
+            String asEdits =
+                    "mode=edits&base=" + scene.replace("", "id,a,b", "k1,1,2").version();
             scene.replace("rename=b:c", "id,a,c", "k1,1,2");
             scene.replace("rename=a:b", "id,b,c", "k1,1,2");
             scene.replace("", "id,b,c", "k1,1,2");

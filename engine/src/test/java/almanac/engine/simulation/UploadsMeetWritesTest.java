@@ -1,8 +1,5 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Role;
-import java.util.Set;
-
 import static almanac.engine.simulation.Scene.SHORT_HISTORY_MILLIS;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
@@ -11,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.Role;
 import almanac.engine.port.Body;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.upload.Preview;
@@ -19,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -224,14 +223,21 @@ class UploadsMeetWritesTest {
             scene.replace("", Scene.file(1000, "1"));
             scene.outside.sleep(500);
             List<Machine> copies = scene.cluster.with(Role.SERVE);
-            List<Set<String>> before = copies.stream().map(copy -> Set.copyOf(copy.files.keySet())).toList();
+            List<Set<String>> before =
+                    copies.stream().map(copy -> Set.copyOf(copy.files.keySet())).toList();
             scene.network.holdRequests(Scene.starting("Stage").or(Scene.starting("Index")));
             long startMillis = scene.outside.world.nowMillis();
 
-            assertThat(scene.replace("dry_run=true", Scene.file(1000, "2")).preview().changed()).isEqualTo(1000);
+            assertThat(scene.replace("dry_run=true", Scene.file(1000, "2"))
+                            .preview()
+                            .changed())
+                    .isEqualTo(1000);
 
-            assertThat(scene.outside.world.nowMillis() - startMillis).as("simulated time, with no staging to wait for").isLessThan(5000);
-            assertThat(copies.stream().map(copy -> Set.copyOf(copy.files.keySet()))).isEqualTo(before);
+            assertThat(scene.outside.world.nowMillis() - startMillis)
+                    .as("simulated time, with no staging to wait for")
+                    .isLessThan(5000);
+            assertThat(copies.stream().map(copy -> Set.copyOf(copy.files.keySet())))
+                    .isEqualTo(before);
         });
     }
 
