@@ -1,7 +1,15 @@
 package almanac.engine;
 
-/** The id of a writer's token, and its idempotency key. A client that sends no key is given a random one. */
-public record Caller(String token, String idempotencyKey) {
+/**
+ * The id of a writer's token, and its idempotency key.
+ *
+ * @param isKeyOwn false if the client sent no key, and was given a random one that it can't send again
+ */
+public record Caller(String token, String idempotencyKey, boolean isKeyOwn) {
+    public Caller(String token, String idempotencyKey) {
+        this(token, idempotencyKey, true);
+    }
+
     public Caller {
         if (idempotencyKey.isEmpty() || idempotencyKey.length() > Limits.IDEMPOTENCY_KEY_CHARS) {
             throw ErrorCode.INVALID_REQUEST.because(

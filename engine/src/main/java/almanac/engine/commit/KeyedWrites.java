@@ -10,6 +10,7 @@ import almanac.engine.catalog.Transaction;
 import almanac.format.Key;
 import almanac.format.Table;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +68,31 @@ public final class KeyedWrites {
             }
             node.catalog().sync();
         }
-        throw ErrorCode.UNAVAILABLE.because("Other requests keep changing the same thing. Try again.");
+        throw contended();
+    }
+
+    /**
+     * As {@link #once}, for a request that came without a key. No retry can ask for its outcome, so none is saved, and its
+     * records change without the committer.
+     *
+     * @param hasLanded whether the mirror shows the change, since a swap's conflict may be with itself
+     */
+    public Outcome withoutKey(Request request, Function<Transaction, Outcome> plan, BooleanSupplier hasLanded) {
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            Transaction transaction = new Transaction();
+            if (Token.isIssued(request.token())) {
+                transaction.require(Token.unrevoked(node.catalog(), request.token()));
+            }
+            Outcome outcome = plan.apply(transaction);
+            if (node.catalog().swap(transaction) || hasLanded.getAsBoolean()) {
+                return outcome;
+            }
+        }
+        throw contended();
+    }
+
+    private static AlmanacException contended() {
+        return ErrorCode.UNAVAILABLE.because("Other requests keep changing the same thing. Try again.");
     }
 
     private static Operation planned(Request request, Function<Transaction, Outcome> plan) {

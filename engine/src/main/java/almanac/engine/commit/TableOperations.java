@@ -10,7 +10,6 @@ import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
-import almanac.format.Key;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -21,7 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
-/** Enters in a draft the operations that go alone: all but row edits. */
+/** Enters in a draft the operations that go alone: all but row edits and {@link Settlements}. */
 final class TableOperations {
     private final Node node;
     private final Draft draft;
@@ -43,14 +42,13 @@ final class TableOperations {
                 draft.onceAlone(request, () -> create(request, schema));
             case Operation.DropTable(Request request) -> draft.onceAlone(request, () -> drop(request));
             case Operation.Configure configure -> draft.onceAlone(configure.request(), () -> configure(configure));
-            case Operation.Settle settle -> settle(settle);
             case Operation.OpenUpload open -> uploads.open(open.upload(), open.file());
             case Operation.CommitUpload commit -> uploads.commit(commit);
             case Operation.CommitEdits commit -> uploads.commit(commit);
             case Operation.CloseUpload close -> uploads.close(close);
             case Operation.Compact compact -> compact(compact);
             case Operation.Relocate(long claimsBefore) -> relocate(claimsBefore);
-            case Operation.EditRows _ -> throw new IllegalArgumentException("edits go in batches");
+            case Operation.EditRows _, Operation.Settle _ -> throw new IllegalArgumentException("it goes in a batch");
         };
     }
 
@@ -92,20 +90,6 @@ final class TableOperations {
                 was.holders());
         draft.transaction().replace(placement.record(), next.on(node.members(), node.catalog(), draft.name()));
         return new Outcome.Committed(table.version());
-    }
-
-    private Outcome settle(Operation.Settle settle) {
-        Key key = draft.keyOf(settle.request());
-        draft.readOutcomes(List.of(key));
-        Remembered earlier = draft.outcome(key);
-        if ((earlier == null || !earlier.isFinal())
-                && !draft.guard(settle.records().conditions())) {
-            return new Outcome.Fenced();
-        }
-        return draft.once(settle.request(), () -> {
-            draft.transaction().updating(settle.records());
-            return settle.outcome();
-        });
     }
 
     private Outcome compact(Operation.Compact compact) {

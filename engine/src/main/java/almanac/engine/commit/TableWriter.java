@@ -138,7 +138,7 @@ final class TableWriter {
         }
     }
 
-    /** Edits go together, and anything else alone. While merges are behind, only what may overtake goes. */
+    /** While merges are behind, only what may overtake goes. */
     private List<Waiting> takeBatch() {
         while (areMergesBehind()) {
             boolean isBeyondMerging = queue.stream().anyMatch(Waiting::asksForSalvage) && isDamaged();
@@ -166,7 +166,7 @@ final class TableWriter {
         do {
             bytes += queue.element().bytes();
             batch.add(queue.remove());
-        } while (batch.getFirst().isEdit() && isEditNext() && bytes < BATCH_BYTES);
+        } while (!queue.isEmpty() && batch.getFirst().goesWith(queue.element()) && bytes < BATCH_BYTES);
         return batch;
     }
 
@@ -293,6 +293,12 @@ final class TableWriter {
 
     /** The outcomes of the first writes, and usually of all. */
     private List<Outcome> prepare(Draft draft, List<Waiting> batch, Charge charge) {
+        if (batch.getFirst().isSettlement()) {
+            return new Settlements(draft)
+                    .apply(batch.stream()
+                            .map(waiting -> (Operation.Settle) waiting.write().operation())
+                            .toList());
+        }
         long paidBytes = 0;
         List<Operation.EditRows> edits = new ArrayList<>(batch.size());
         for (Waiting waiting : batch) {

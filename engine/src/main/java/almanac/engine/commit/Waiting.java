@@ -24,6 +24,15 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
         return write.table().tenant();
     }
 
+    /** Edits go together, as do settlements. Anything else goes alone. */
+    boolean goesWith(Waiting other) {
+        return (isEdit() && other.isEdit()) || (isSettlement() && other.isSettlement());
+    }
+
+    boolean isSettlement() {
+        return write.operation() instanceof Operation.Settle;
+    }
+
     boolean isEdit() {
         return write.operation() instanceof Operation.EditRows;
     }

@@ -17,6 +17,7 @@ import almanac.format.Address;
 import almanac.format.FileRef;
 import almanac.format.Schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -51,6 +52,12 @@ public record Part(
 
     static Part of(Parsed parsed) {
         return new Part(parsed, 0, null, false);
+    }
+
+    /** By content, which {@code equals} doesn't compare for inline files. */
+    boolean isSameAs(@Nullable Part other) {
+        return other != null
+                && Arrays.equals(FAMILY.encoder().apply(this), FAMILY.encoder().apply(other));
     }
 
     long recordBytes() {

@@ -28,6 +28,7 @@ import almanac.format.Table;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The client's side of an upload in parts: opening it, saving parts, and asking for the commit. */
@@ -87,7 +88,9 @@ public final class PartUploads {
         SummedBody summed = new SummedBody(node.scheduler(), body);
         return log.inSlot(table, () -> {
             Outcome earlier = keyed.earlier(table, request);
-            Outcome outcome = earlier != null ? earlier : savePart(table, request, id, number, summed, encoding);
+            Outcome outcome = earlier != null
+                    ? earlier
+                    : savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
             if (outcome instanceof Outcome.PartSaved saved && saved.sum() == summed.sum()) {
                 return saved.rows();
             }
@@ -96,7 +99,13 @@ public final class PartUploads {
     }
 
     private Outcome savePart(
-            TableName table, Request request, long id, int number, SummedBody body, Encoding encoding) {
+            TableName table,
+            Request request,
+            boolean isKeyOwn,
+            long id,
+            int number,
+            SummedBody body,
+            Encoding encoding) {
         Versioned<Upload> record = openRecord(table, id);
         Upload upload = record.get();
         Table current = checkedTable(record);
@@ -111,12 +120,17 @@ public final class PartUploads {
             FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
             Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
             Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), body.sum());
-            Outcome outcome = keyed.once(table, request, transaction -> {
+            String name = Part.name(id, number);
+            Function<Transaction, Outcome> plan = transaction -> {
                 transaction
                         .require(openRecord(table, id).unchanged())
-                        .replace(node.catalog().read(Part.FAMILY, Part.name(id, number)), part);
+                        .replace(node.catalog().read(Part.FAMILY, name), part);
                 return mine;
-            });
+            };
+            Outcome outcome = isKeyOwn
+                    ? keyed.once(table, request, plan)
+                    : keyed.withoutKey(
+                            request, plan, () -> part.isSameAs(node.catalog().get(Part.FAMILY, name)));
             if (outcome.equals(mine)) {
                 arrivals.note(number, received.recordBytes());
             }

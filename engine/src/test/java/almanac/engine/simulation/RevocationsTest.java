@@ -53,6 +53,26 @@ class RevocationsTest {
     }
 
     @Test
+    void partWithoutAKeyThatIsOvertakenByARevocationIsNotSaved() {
+        Scene.small(scene -> {
+            Csv part = SmallPartsTest.part(0, 3);
+            long id = SmallPartsTest.open(scene, List.of(part));
+            Tokens.Issued token = issue(scene);
+            Network.Hold swap = scene.network.holdRequests(starting("swap part/"));
+            CompletableFuture<Long> put =
+                    SmallPartsTest.put(scene, new Caller(token.id(), "given", false), id, 1, part);
+            scene.cluster.within(1000, "the swap is sent", () -> swap.count() > 0);
+            revoke(scene, token);
+            swap.release();
+
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.outside.await(put));
+            assertThat(scene.call(engine -> engine.builder().log().status(TABLE, id))
+                            .parts())
+                    .isEmpty();
+        });
+    }
+
+    @Test
     void nodeThatLostThePointerServiceRefusesATokenAsSoonAsItIsRevoked() {
         Scene.small(scene -> {
             Tokens.Issued token = issue(scene);

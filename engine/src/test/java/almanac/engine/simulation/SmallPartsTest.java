@@ -4,6 +4,7 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
 import almanac.engine.port.Encoding;
 import almanac.engine.upload.UploadResult;
 import almanac.format.FileRef;
@@ -46,6 +47,54 @@ class SmallPartsTest {
         });
     }
 
+    @Test
+    void partsThatWaitTogetherShareACommitAndKeepTheirKeys() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,first");
+            List<Csv> parts =
+                    IntStream.range(0, 30).mapToObj(part -> part(part, 3)).toList();
+            long id = open(scene, parts);
+            List<Network.Message> packs = watch(scene, "put pack");
+            Network.Hold slowStore = scene.network.holdRequests(Scene.starting("put pack"));
+            List<CompletableFuture<Long>> puts = new ArrayList<>();
+            puts.add(put(scene, "part 0", id, 1, parts.getFirst()));
+            scene.cluster.within(500, "the first part is being committed", () -> slowStore.count() > 0);
+            IntStream.range(1, parts.size())
+                    .forEach(index -> puts.add(put(scene, "part " + index, id, index + 1, parts.get(index))));
+            scene.outside.sleep(200);
+            puts.add(put(scene, "part 1", id, 2, parts.get(1)));
+            puts.add(put(scene, "part 3 again", id, 4, parts.get(3)));
+            CompletableFuture<Long> reused = put(scene, "part 2", id, 31, part(31, 1));
+            scene.outside.sleep(200);
+            slowStore.release();
+
+            assertThat(puts)
+                    .allSatisfy(put -> assertThat(scene.outside.await(put)).isEqualTo(3));
+            Scene.assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> scene.outside.await(reused));
+            assertThat(packs).hasSizeBetween(2, 9);
+            assertThat(commit(scene, id, parts.size()).rows()).isEqualTo(90);
+            scene.settle();
+        });
+    }
+
+    @Test
+    void partWithoutAKeyNeedsNoCommitAndKnowsItsOwnSwap() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "k,first");
+            List<Csv> parts = List.of(part(0, 3));
+            long id = open(scene, parts);
+            List<Network.Message> packs = watch(scene, "put pack");
+            List<Network.Message> swaps = watch(scene, "swap part/");
+            scene.cluster.pointers.resends = true;
+            assertThat(scene.outside.await(put(scene, new Caller("", "given", false), id, 1, parts.getFirst())))
+                    .isEqualTo(3);
+            assertThat(packs).isEmpty();
+            assertThat(swaps).hasSize(1);
+            assertThat(commit(scene, id, 1).rows()).isEqualTo(3);
+            scene.settle();
+        });
+    }
+
     private static List<Network.Message> watch(Scene scene, String what) {
         List<Network.Message> seen = new ArrayList<>();
         scene.network.watch(message -> {
@@ -56,7 +105,7 @@ class SmallPartsTest {
         return seen;
     }
 
-    private static Csv part(int number, int rows) {
+    static Csv part(int number, int rows) {
         return new Csv(
                 List.of("id", "a"),
                 IntStream.range(0, rows)
@@ -65,7 +114,7 @@ class SmallPartsTest {
                 false);
     }
 
-    private static long open(Scene scene, List<Csv> parts) {
+    static long open(Scene scene, List<Csv> parts) {
         Ask ask = scene.auditor.ask(
                 scene.ledger, new Intent.Replace(scene.upload(TABLE, "", "id,a").options(), "id", parts));
         return scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
@@ -73,9 +122,13 @@ class SmallPartsTest {
     }
 
     private static CompletableFuture<Long> put(Scene scene, String key, long id, int number, Csv part) {
+        return put(scene, new Caller("", key), id, number, part);
+    }
+
+    static CompletableFuture<Long> put(Scene scene, Caller caller, long id, int number, Csv part) {
         return scene.front.serve(engine -> engine.builder()
                 .parts()
-                .putPart(TABLE, new Caller("", key), id, number, part.body(scene.outside, 0, false), Encoding.PLAIN));
+                .putPart(TABLE, caller, id, number, part.body(scene.outside, 0, false), Encoding.PLAIN));
     }
 
     private static UploadResult commit(Scene scene, long id, int parts) {

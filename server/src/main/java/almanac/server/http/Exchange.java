@@ -156,11 +156,12 @@ final class Exchange {
 
     Caller caller() {
         String key = request.getHeader(IDEMPOTENCY_KEY);
-        if (key == null) {
-            ThreadLocalRandom random = ThreadLocalRandom.current();
-            key = Ids.text(random.nextLong()) + Ids.text(random.nextLong() ^ startNanos);
+        if (key != null) {
+            return new Caller(grant().token(), key);
         }
-        return new Caller(grant().token(), key);
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        String given = Ids.text(random.nextLong()) + Ids.text(random.nextLong() ^ startNanos);
+        return new Caller(grant().token(), given, /* isKeyOwn= */ false);
     }
 
     /** The declared length of the body, or -1. */
