@@ -92,3 +92,25 @@ of 6.4 s before (6.0 to 6.5) and 6.2 s after (5.4 to 7.4). The limits of section
   A compressed upload would shorten the first phase, and was not tried.
 - A node's first replace has no old files to write over, and shows it in the tails.
 - Windows bound the queues only roughly. A rate that follows the measured round trip might hold the edits' guard at less cost.
+
+## Later: row files, which spread while the file arrives
+
+150M rows under the load, on machines whose figures are in [the docs](../docs/scale.md#a-replace-on-20-copies).
+
+| Stage | Limit | Reached |
+|---|---|---|
+| Uploader's link, 1.62 GB | 92 MB/s: 17.7 s | 23 to 29 s |
+| Builder to the stores, about 1.7 GB | 146 to 274 MB/s bare | Keeps up at 70 to 100 |
+| Copy to copy | 200 MB/s bare at the median, but the tunnel takes a core for each 100, and the load one more, of four | 50 to 65 MB/s at 2.9 cores; 25 to 45 on a node whose host withholds two cores |
+| Index | About 21 ns a row of work, and as much again in the kernel: 0.8 s on four cores without the kernel's | 2 s on a fast machine, 5 s on a slow one |
+
+| Tried | Result | |
+|---|---|---|
+| The window of 192 KiB | 82.6 s. A loaded tunnel's round trip is 8 to 30 ms, so the slowest copy got 25 MB/s of a link that gave 68 | |
+| No window where the kernel uses BBR (4f3cb00) | 41 to 43 s, together with the next two rows and a different slowest machine. By itself: 9.7 s for 16.0, on three copies | **Taken back.** The guess was that BBR keeps queues short. With a dozen flows into a link of 400 Mbit/s, edits waited 778 ms for 236 |
+| Five files at once for a node that lags, not three | Not timed by itself | Kept |
+| Files of zeros for the index to be written over (`Blanks`) | Not timed by itself. A fast machine's index took about 3.1 CPU seconds for each 100M rows, and 4.3 before, in different runs | Kept. It moves the cost before the last byte, and gains nothing on a copy that is behind |
+| Three files at once and four sent, for every node (824f16b) | 44.4 and 45.3 s, against 40.6 to 43.3 | Taken back: the copies were short of cores, not of turns |
+
+What is left: a window that follows the prompt lane's round trip. `BulkPace` on `IncomingBody` would be the place. It was not built, because
+these links stall for 35 ms without any bulk traffic, and a pace that takes that for its own doing would sink to its floor.

@@ -56,3 +56,25 @@ of 2 MiB, at two thirds of the wait, and the edits' tail [under the whole job](m
 no edit is being saved, slices are twice as large and twice as many. That was not timed by itself.
 
 Netty fixes a connection's read size at its first read, so setting it for each body had no effect (from its design; not traced).
+
+## Later: a rate by feedback
+
+**Problem.** With all three stores' disks capped at 40 MiB/s, and the pointer nodes on them, edits were visible in 400 to 660 ms at p99.
+
+The guess was that slices were too large. A bare writer beside a 4 KB sync showed otherwise: a capped disk stops everything until its
+allowance is refilled.
+
+| Offered, MiB/s; slice | Longest small sync, ms | Syncs over 30 ms in 2.5 s |
+|---|---|---|
+| 35; 1 MiB | 9 | 0 |
+| 42; 1 MiB | 93 | 15 |
+| 200; 1 MiB | 86 | 25 |
+| 200; 128 KiB | 49 | 9 |
+
+So `BulkPace` limits the rate. It cuts to 70% at a stall and grows by a cubic exponent, since a quick additive probe would stall the disk
+several times in each 10 s, and one stall is already 1% of that. On the same cluster, the hot table's edits were acknowledged in 254 ms at p99 in the first
+5 s and in 78 to 166 later, against 344 to 614 before. The stores then wrote 19 to 33 MB/s of the 40.
+[The docs](../docs/scale.md#a-slow-disk-or-link) have a run at 25 MiB/s, which still misses the guard in 4 of 18 windows.
+
+The rate that is cut must be the one from before the stall: taken after it, a model's disk was only 69% used. The fixed slices stay, because the
+pace acts only on stalls of 35 ms, and on a fast disk they keep the wait near 5.
