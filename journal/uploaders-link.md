@@ -22,6 +22,7 @@ nothing: 2.1 GB again. In one upload the builder received 1.8 GB of 1.95 sent, s
 
 **Loopback.** With a whole cluster on one slow machine of 8 cores, which parsed 150 MB/s, the trials chose packing for much of the file: packed
 pieces fill the buffers further, so a tie looks like a win. 60M rows took 14.2 s in a plain request, 18.5 by the Java client and 25.0 by the command line, one run each.
+So to a loopback address nothing is tried above 60 MB/s. A tunnel that ends there and is faster than that loses the gain.
 
 ## Several connections
 

@@ -20,6 +20,9 @@ final class Packing {
     /** About what one thread unpacks. A link that is this fast is not worth a trial. */
     private static final double FAST_BYTES_PER_NANO = 0.6;
 
+    /** There a slow pace is mostly that of the cluster, whose cores packing would take. Less than this suggests a tunnel. */
+    private static final double FAST_ON_LOOPBACK = 0.06;
+
     /** One thread packs faster than this, so a slower link gains whatever the bursts and pauses of a trial suggest. */
     private static final double SLOW_BYTES_PER_NANO = 0.2;
 
@@ -33,6 +36,7 @@ final class Packing {
     }
 
     private final LongSupplier nanoClock;
+    private final double fastRate;
     private Phase phase = Phase.STAYING;
     private boolean packs;
     private int stayWindows = 1;
@@ -46,7 +50,12 @@ final class Packing {
     private int windowPieces;
 
     Packing(LongSupplier nanoClock) {
+        this(nanoClock, false);
+    }
+
+    Packing(LongSupplier nanoClock, boolean toLoopback) {
         this.nanoClock = nanoClock;
+        this.fastRate = toLoopback ? FAST_ON_LOOPBACK : FAST_BYTES_PER_NANO;
     }
 
     synchronized boolean packs() {
@@ -87,8 +96,8 @@ final class Packing {
         windowNanos += passed;
     }
 
-    private static boolean isPackingBetter(double packedRate, double plainRate) {
-        return plainRate < SLOW_BYTES_PER_NANO || packedRate > MARGIN * plainRate;
+    private boolean isPackingBetter(double packedRate, double plainRate) {
+        return plainRate < fastRate && (plainRate < SLOW_BYTES_PER_NANO || packedRate > MARGIN * plainRate);
     }
 
     private void endPhase(double rate) {
@@ -104,7 +113,7 @@ final class Packing {
             stayWindows = won ? STAY_GROWTH : Math.min(STAY_GROWTH * stayWindows, LONGEST_STAY_WINDOWS);
             windowsLeft = stayWindows;
             phase = Phase.STAYING;
-        } else if (packs || rate < FAST_BYTES_PER_NANO) {
+        } else if (packs || rate < fastRate) {
             rateToBeat = rate;
             packs = !packs;
             phase = Phase.SETTLING;

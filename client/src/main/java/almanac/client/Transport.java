@@ -23,7 +23,7 @@ final class Transport {
     private final ClientOptions options;
     private final String token;
     private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
-    private final Packing packing = new Packing(System::nanoTime);
+    private final Packing packing;
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -34,6 +34,10 @@ final class Transport {
                 .connectTimeout(Duration.ofSeconds(2));
         this.http = (options.tls() == null ? builder : builder.sslContext(options.tls())).build();
         this.nodes = urls.stream().map(url -> new HttpNode(http, url)).toList();
+        this.packing = new Packing(
+                System::nanoTime,
+                urls.stream()
+                        .allMatch(url -> String.valueOf(url.getHost()).matches("localhost|127\\.[\\d.]+|\\[::1]")));
         this.token = token;
         this.options = options;
     }

@@ -17,7 +17,7 @@ class PackingTest {
     private static final double RATIO = 0.4;
 
     private long nowNanos;
-    private final Packing packing = new Packing(() -> nowNanos);
+    private Packing packing = new Packing(() -> nowNanos);
 
     @Test
     void slowLinkCarriesPackedPieces() {
@@ -51,6 +51,13 @@ class PackingTest {
     @Test
     void fastLinkIsNeverTried() {
         assertThat(packedShare(2000, 1500, 4000)).isZero();
+    }
+
+    @Test
+    void loopbackIsPackedOnlyAtATunnelsPace() {
+        packing = new Packing(() -> nowNanos, true);
+        assertThat(packedShare(150, 1500, 4000)).isZero();
+        assertThat(packedShare(10, 1500, 400)).isGreaterThan(0.9);
     }
 
     @Test
