@@ -161,7 +161,7 @@ public final class Main {
                 Recorder recorder = new Recorder(file);
                 Workload workload = new Workload(local::cluster, recorder, seed, editFactor)) {
             Runtime.getRuntime().addShutdownHook(new Thread(local::close, "stop-cluster"));
-            workload.start();
+            workload.start(layout == Layout.SEPARATE || kinds.stream().anyMatch(Kind::holdsUpload));
             new Nemesis(local, workload, recorder, seed).run(kinds, faults, limit);
             workload.finish();
         }
@@ -195,7 +195,7 @@ public final class Main {
         Cluster nodes = Cluster.read(cluster);
         try (Recorder recorder = new Recorder(file);
                 Workload workload = new Workload(() -> nodes, recorder, seed, 1)) {
-            workload.start();
+            workload.start(true);
             for (long second = 0; second < seconds && (stopFile == null || !Files.exists(stopFile)); second++) {
                 Thread.sleep(1000);
             }

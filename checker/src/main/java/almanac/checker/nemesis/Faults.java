@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Makes a fault of processes, disks or S3, undoes it, and records it. */
 final class Faults {
@@ -14,6 +16,7 @@ final class Faults {
     private static final Duration SCRUB_PASS = Duration.ofSeconds(7);
 
     private static final int DAMAGE_ROUNDS = 8;
+    private static final Duration HOLD_LIMIT = Duration.ofSeconds(20);
 
     private final Scene scene;
     private final LocalCluster local;
@@ -37,7 +40,40 @@ final class Faults {
             case FAILING_DISK -> new DiskFaults(scene).lasting();
             case DISK_ERROR_AT_START -> new DiskFaults(scene).atStart();
             case DISK_ERROR_IN_ELECTION -> new DiskFaults(scene).inElection();
-            default -> make(kind, victims(kind));
+            default -> {
+                if (kind.holdsUpload()) {
+                    inMidStream(kind, victims(kind));
+                } else {
+                    make(kind, victims(kind));
+                }
+            }
+        }
+    }
+
+    /** A large upload waits with most of its file sent. Its rest goes after the fault, or sometimes during it. */
+    private void inMidStream(Kind kind, List<Node> victims) throws IOException, InterruptedException {
+        CompletableFuture<Boolean> goOn = new CompletableFuture<>();
+        // Only a file that is stored whole is spread as it arrives, and only one like the last makes a builder read
+        // that.
+        boolean alike = scene.random().nextInt(4) < (kind == Kind.STREAM_DAMAGE_BUILDER ? 3 : 1);
+        try {
+            scene.workload().holdUpload(alike, goOn);
+            scene.sleep(0, 1500);
+            goOn.completeOnTimeout(
+                    true, scene.random().nextInt(3) == 0 ? 100 : HOLD_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+            long start = scene.nowMicros();
+            Path folder = victims.getFirst().folder();
+            switch (kind) {
+                case STREAM_DAMAGE_COPY, STREAM_DAMAGE_BUILDER ->
+                    damage(folder.resolve(victims.getFirst().roles().contains("serve") ? "copies" : "scratch"));
+                default -> restart(kind == Kind.STREAM_NEW_COPY ? Kind.EMPTY : Kind.KILL, victims, folder);
+            }
+            scene.note(kind.label(), victims, start);
+            if (kind == Kind.STREAM_NEW_COPY) {
+                scene.awaitWhole(false);
+            }
+        } finally {
+            goOn.complete(true);
         }
     }
 
@@ -81,8 +117,10 @@ final class Faults {
             case STORES_DOWN -> local.cluster().withRole("store");
             case EMPTY, ROLL_BACK -> oneOf("pointer", "pointer", "store", "store", "serve");
             case FLIP -> oneOf("pointer", "store", "serve");
-            case DAMAGE_COPY -> oneOf("serve");
-            case DAMAGE_STORE -> oneOf("store");
+            case STREAM_KILL_BUILDERS -> local.cluster().withRole("build");
+            case STREAM_DAMAGE_BUILDER -> oneOf("build");
+            case DAMAGE_COPY, STREAM_KILL_COPY, STREAM_NEW_COPY, STREAM_DAMAGE_COPY -> oneOf("serve");
+            case DAMAGE_STORE, STREAM_KILL_STORE -> oneOf("store");
             case KILL_AT_COMMIT, PAUSE_AT_COMMIT ->
                 oneOf("build", "build", "build", "commit", "serve", "pointer", "store");
             default -> oneOf("pointer", "store", "commit", "build", "serve");

@@ -21,6 +21,12 @@ public enum Kind {
     DISK_ERROR_IN_ELECTION,
     KILL_AT_COMMIT,
     PAUSE_AT_COMMIT,
+    STREAM_KILL_BUILDERS,
+    STREAM_KILL_STORE,
+    STREAM_KILL_COPY,
+    STREAM_NEW_COPY,
+    STREAM_DAMAGE_COPY,
+    STREAM_DAMAGE_BUILDER,
     KILL_ALL,
     POINTERS_DOWN,
     POINTERS_FORMATTED,
@@ -75,13 +81,17 @@ public enum Kind {
         return compareTo(DISK_ERROR) >= 0 && compareTo(DISK_ERROR_IN_ELECTION) <= 0;
     }
 
+    public boolean holdsUpload() {
+        return compareTo(STREAM_KILL_BUILDERS) >= 0 && compareTo(STREAM_DAMAGE_BUILDER) <= 0;
+    }
+
     boolean damagesStore() {
         return this == FLIP || this == DAMAGE_STORE;
     }
 
     boolean appliesTo(LocalCluster local) {
         return switch (this) {
-            case DAMAGE_STORE, STORES_DOWN, REPLACE_STORE ->
+            case DAMAGE_STORE, STREAM_KILL_STORE, STORES_DOWN, REPLACE_STORE ->
                 !local.cluster().withRole("store").isEmpty();
             case GROW_STORES, SHRINK_STORES ->
                 local.cluster().nodes().stream().anyMatch(node -> node.roles().equals(List.of("store")));

@@ -11,15 +11,24 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's rows as a function of its seed, so that a record needn't hold them. Any two files share many rows and cells
- * and differ in many, which reaches every branch of the rule for earlier edits.
+ * A file's rows as a function of its seed, so that a record needn't hold them. Files of two seeds share many rows and
+ * cells and differ in many, which reaches every branch of the rule for earlier edits.
  *
  * @param extra one of the {@link #EXTRA_COLUMNS}, if it has one
  * @param cut whether its last line lacks the line break
+ * @param night files that differ only in this are much alike: each night draws one row in {@value #NIGHTS} anew
+ * @param under if it is a merge, the file that has the keys which it doesn't name
  */
-public record DataFile(long seed, int span, @Nullable String extra, boolean cut) {
+public record DataFile(
+        long seed,
+        int span,
+        @Nullable String extra,
+        boolean cut,
+        int night,
+        @Nullable DataFile under) {
     public static final DataFile NONE = new DataFile(0, 0, null, false);
     public static final String KEY_COLUMN = "k";
+    public static final String DELETE_COLUMN = "gone";
     public static final List<String> EXTRA_COLUMNS = List.of("d", "e");
     public static final List<String> COLUMNS = List.of(KEY_COLUMN, "a", "b", "c");
 
@@ -33,6 +42,33 @@ public record DataFile(long seed, int span, @Nullable String extra, boolean cut)
 
     private static final String HEAVY_FILLER = "-".repeat(320);
 
+    private static final int NIGHTS = 50;
+
+    /** A merge names one key in so many. */
+    private static final int MERGE_STRIDE = 37;
+
+    public DataFile(long seed, int span, @Nullable String extra, boolean cut) {
+        this(seed, span, extra, cut, 0, null);
+    }
+
+    /** Some of its keys, merged into another file. What is sent is a merge into {@link #NONE}. */
+    public DataFile mergedInto(DataFile previous) {
+        return new DataFile(seed, span, extra, cut, night, previous);
+    }
+
+    public boolean merges() {
+        return under != null;
+    }
+
+    /** Whether it decides on a key's row, or on its absence. */
+    public boolean names(String key) {
+        return under == null || index(key) < span && (index(key) + seed) % MERGE_STRIDE == 0;
+    }
+
+    private static int index(String key) {
+        return Integer.parseInt(key, 0, key.indexOf(':'), 10);
+    }
+
     public static String key(int index) {
         return index % 7 == 3 ? index + ":é/ ?%+" : index + ":";
     }
@@ -42,36 +78,52 @@ public record DataFile(long seed, int span, @Nullable String extra, boolean cut)
     }
 
     public @Nullable Map<String, String> row(String key) {
-        int index = Integer.parseInt(key, 0, key.indexOf(':'), 10);
-        SplittableRandom random = new SplittableRandom(seed * 1_000_003 + index);
+        if (under != null && !names(key)) {
+            return under.row(key);
+        }
+        int index = index(key);
+        long draw = seed + ((long) (night + index % NIGHTS) / NIGHTS << 20);
+        SplittableRandom random = new SplittableRandom(draw * 1_000_003 + index);
         if (index >= span || random.nextInt(5) == 0) {
             return null;
         }
-        String a = cell(random, USUAL);
-        String b = cell(random, USUAL);
+        String a = cell(random, draw, USUAL);
+        String b = cell(random, draw, USUAL);
         String c = index + (span < HEAVY_SPAN ? FILLER : HEAVY_FILLER);
         return extra != null
-                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", c, extra, cell(random, ""))
+                ? Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", c, extra, cell(random, draw, ""))
                 : Map.of(KEY_COLUMN, key, "a", a, "b", b, "c", c);
     }
 
-    private String cell(SplittableRandom random, String usual) {
-        return random.nextInt(3) == 0 ? "f" + seed : usual;
+    private static String cell(SplittableRandom random, long draw, String usual) {
+        return random.nextInt(3) == 0 ? "f" + draw : usual;
     }
 
     /** One of {@code parts} whole CSV files, counting from 1. Each has the key first, and its own order of the rest. */
     public byte[] csv(int part, int parts) {
         List<String> header = new ArrayList<>(columns());
+        if (merges()) {
+            header.add(DELETE_COLUMN);
+        }
         Collections.shuffle(header.subList(1, header.size()), new Random(seed * 1_000_003 + part));
         StringBuilder text = new StringBuilder(String.join(",", header)).append('\n');
         for (int index = part - 1; index < span; index += parts) {
-            Map<String, String> row = row(key(index));
+            Map<String, String> row = line(key(index));
             if (row != null) {
-                header.forEach(column -> text.append(row.get(column)).append(','));
+                header.forEach(
+                        column -> text.append(row.getOrDefault(column, "")).append(','));
                 text.setCharAt(text.length() - 1, '\n');
             }
         }
         return text.substring(0, text.length() - (cut && part == parts ? 1 : 0)).getBytes(UTF_8);
+    }
+
+    private @Nullable Map<String, String> line(String key) {
+        if (!names(key)) {
+            return null;
+        }
+        Map<String, String> row = row(key);
+        return row == null && merges() ? Map.of(KEY_COLUMN, key, DELETE_COLUMN, "true") : row;
     }
 
     public Digest digest() {

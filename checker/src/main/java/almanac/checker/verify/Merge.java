@@ -17,7 +17,14 @@ import org.jspecify.annotations.Nullable;
 record Merge(Model model, Request request, long base, long before) {
     /** The file under the table afterwards. */
     DataFile file() {
-        return request instanceof Request.Upload upload ? upload.file() : model.file(source());
+        if (request instanceof Request.Upload upload) {
+            return upload.file().merges() ? upload.file().mergedInto(model.file(before)) : upload.file();
+        }
+        return model.file(source());
+    }
+
+    private boolean names(String key) {
+        return !(request instanceof Request.Upload upload) || upload.file().names(key);
     }
 
     /** The version that a restore or an undo brings back. */
@@ -46,7 +53,7 @@ record Merge(Model model, Request request, long base, long before) {
                         0,
                         model.settleMillis)
                 : new Incoming.Restore(model.edits(source()));
-        return new Meeting(edits, new Incoming(file().columns(), file()::row, base, way));
+        return new Meeting(edits, new Incoming(file().columns(), file()::row, base, way), this::names);
     }
 
     /** The keys of this upload whose deletions the table was free to forget, given which versions have expired. */
@@ -56,7 +63,7 @@ record Merge(Model model, Request request, long base, long before) {
                 .filter(edit -> edit.getValue().editedAt() <= base
                         && expired.test(edit.getValue().editedAt()))
                 .map(Map.Entry::getKey)
-                .filter(key -> file().row(key) != null)
+                .filter(key -> names(key) && file().row(key) != null)
                 .toList();
     }
 

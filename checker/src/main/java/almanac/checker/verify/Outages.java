@@ -25,6 +25,8 @@ final class Outages {
             "pointers-down",
             "stores-down",
             "damage-copy",
+            "stream-damage-copy",
+            "stream-damage-builder",
             "damage-store",
             "damage-pointer",
             "s3-down",

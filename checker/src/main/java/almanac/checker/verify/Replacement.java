@@ -3,6 +3,7 @@ package almanac.checker.verify;
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Request;
 import almanac.reference.Count;
+import almanac.reference.Incoming.Rows;
 import almanac.reference.Meeting;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,6 +66,7 @@ final class Replacement {
             model.setRenames(write.version(), upload.renames());
             upload.more().keySet().forEach(option -> report.saw("uploads committed with " + option));
             checkCounts(report);
+            checkDifference(upload.file(), report);
         }
         model.beginEra(write.version(), merge.file());
         model.setExists(write.version(), true);
@@ -78,24 +80,15 @@ final class Replacement {
             return;
         }
         checkCounts(report);
-        Map<String, Long> expected = new HashMap<>(Map.of("added", 0L, "changed", 0L, "removed", 0L));
         int span = Math.max(merge.file().span(), model.file(merge.before()).span());
         Set<String> edited = model.edits(merge.before()).keySet();
-        Stream.concat(
+        Map<String, Long> expected = changes(
+                Stream.concat(
                         edited.stream(),
-                        IntStream.range(0, span).mapToObj(DataFile::key).filter(key -> !edited.contains(key)))
-                .forEach(key -> {
-                    Map<String, String> now =
-                            merge.changesColumns() ? model.row(merge.before(), key) : merge.reshaped(key);
-                    Map<String, String> next = merge.result(meeting, key);
-                    if (!Objects.equals(now, next)) {
-                        expected.merge(now == null ? "added" : next == null ? "removed" : "changed", 1L, Long::sum);
-                    }
-                });
-        report.check(
-                Promise.DRY_RUNS,
-                expected.entrySet().stream().allMatch(count -> write.count(count.getKey()) == count.getValue()),
-                () -> "Expected " + expected + ": " + write);
+                        IntStream.range(0, span).mapToObj(DataFile::key).filter(key -> !edited.contains(key))),
+                key -> merge.changesColumns() ? model.row(merge.before(), key) : merge.reshaped(key),
+                key -> merge.result(meeting, key));
+        report.check(Promise.DRY_RUNS, counts(expected), () -> "Expected " + expected + ": " + write);
     }
 
     private boolean fits(Meeting candidate) {
@@ -109,6 +102,40 @@ final class Replacement {
                 Promise.UPLOAD_COUNTS,
                 write.count("rows") == rows && write.count("previous_rows") == previousRows && fits(meeting),
                 () -> "Expected %d rows after %d, and %s: %s".formatted(rows, previousRows, meeting, write));
+    }
+
+    /** The reply counts rows against the previous file if it was compared with that, as a merge always is. */
+    private void checkDifference(DataFile sent, Report report) {
+        if (!write.result().has("added") && !sent.merges()) {
+            if (sent.night() > 0) {
+                report.saw("nightly files stored whole");
+            }
+            return;
+        }
+        report.saw(sent.merges() ? "merges" : "uploads stored as a difference");
+        DataFile previous = model.file(merge.before());
+        DataFile next = merge.file();
+        Map<String, Long> expected = changes(
+                IntStream.range(0, Math.max(next.span(), previous.span())).mapToObj(DataFile::key),
+                previous::row,
+                next::row);
+        report.check(Promise.UPLOAD_COUNTS, counts(expected), () -> "Expected " + expected + ": " + write);
+    }
+
+    private static Map<String, Long> changes(Stream<String> keys, Rows before, Rows after) {
+        Map<String, Long> changes = new HashMap<>(Map.of("added", 0L, "changed", 0L, "removed", 0L));
+        keys.forEach(key -> {
+            Map<String, String> now = before.row(key);
+            Map<String, String> next = after.row(key);
+            if (!Objects.equals(now, next)) {
+                changes.merge(now == null ? "added" : next == null ? "removed" : "changed", 1L, Long::sum);
+            }
+        });
+        return changes;
+    }
+
+    private boolean counts(Map<String, Long> expected) {
+        return expected.entrySet().stream().allMatch(count -> write.count(count.getKey()) == count.getValue());
     }
 
     private boolean checkAllowed(Report report) {

@@ -95,7 +95,10 @@ final class Library {
             options = options.with(option.getKey(), option.getValue());
         }
         DataFile file = request.file();
-        if (file.span() % 2 == 0) {
+        if (file.merges()) {
+            return table.merge(Csv.of(file.csv(1, 1)), options).json();
+        }
+        if ((file.span() + file.night()) % 2 == 0) {
             return table.replace(Csv.of(file.csv(1, 1)), options).json();
         }
         Upload upload = table.openUpload(options);

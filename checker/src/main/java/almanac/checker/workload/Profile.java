@@ -22,6 +22,9 @@ record Profile(
             new Profile("sparse", 8000, 40_000, 300, false, false, false),
             new Profile("quiet", 200_000, 600_000, 60_000, false, false, false));
 
+    /** Its files are over 32 MiB, and most are much like the last one. It takes a core or two by itself. */
+    static final Profile NIGHTLY = new Profile("nightly", 100, 2000, 170_000, false, false, false);
+
     /** Whether its {@code settle_hours} is 0. The others keep the default, which no run reaches. */
     boolean settlesAtOnce() {
         return fileSpan <= 300 && !reshapes;

@@ -31,16 +31,20 @@ final class Uploader {
     /** Under the 5 s after which Java's HTTP client sends a body without the go-ahead. */
     private static final Duration CUT_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Duration HELD_TIMEOUT = Duration.ofMinutes(1);
+
     private final Session session;
     private final Writes writes;
     private final Listings listings;
     private final Runnable committing;
+    private final NightlyFiles nights;
 
     /** @param committing told when a large upload is about to be staged and committed */
     Uploader(Session session, Writes writes, Listings listings, Runnable committing) {
         this.listings = listings;
         this.session = session;
         this.writes = writes;
+        nights = new NightlyFiles(session);
         this.committing = session.profile.stages() ? committing : () -> {};
     }
 
@@ -76,6 +80,29 @@ final class Uploader {
         }
     }
 
+    /**
+     * Uploads a nightly file, and stops when most of it is sent.
+     *
+     * @param alike whether the file is much like the last one
+     * @param midway runs meanwhile, unless the request fails sooner
+     */
+    void holdMidway(RandomGenerator random, boolean alike, Runnable midway) {
+        Upload upload = new Upload(nights.next(random, alike), Options.NONE, false, false, Intent.COMMIT, Map.of());
+        byte[] csv = upload.file().csv(1, 1);
+        int head = (int) (csv.length * random.nextDouble(0.75, 0.98));
+        Flow.Publisher<ByteBuffer> rest = connection -> Thread.startVirtualThread(() -> {
+            midway.run();
+            BodyPublishers.ofByteArray(csv, head, csv.length - head).subscribe(connection);
+        });
+        BodyPublisher body = BodyPublishers.concat(
+                BodyPublishers.ofByteArray(csv, 0, head), BodyPublishers.fromPublisher(rest, csv.length - head));
+        String key = writes.newKey();
+        Message message =
+                new Message("POST", session.path() + Writes.route(upload), body, Map.of("Idempotency-Key", key));
+        session.call(session.anyNode(random), key, Step.WRITE, upload, message, HELD_TIMEOUT);
+        followUp(random, writes.write(random, key, upload).reply());
+    }
+
     private void followUp(RandomGenerator random, JsonNode result) {
         // Only this list tells which old deletions the upload found forgotten.
         if (result.has("version")) {
@@ -92,13 +119,7 @@ final class Uploader {
 
     private void cutShort(RandomGenerator random, Upload upload) {
         String key = writes.newKey();
-        cut(
-                random,
-                key,
-                upload,
-                "POST",
-                "/replace" + Writes.query(upload),
-                upload.file().csv(1, 1));
+        cut(random, key, upload, "POST", Writes.route(upload), upload.file().csv(1, 1));
         if (upload.intent() == Intent.COMMIT) {
             Call call = writes.write(random, key, upload);
             if (!Writes.leavesKeyFree(call)) {
@@ -144,7 +165,8 @@ final class Uploader {
 
     private void inParts(RandomGenerator random, Upload upload) {
         String key = writes.newKey();
-        Message open = Message.of("POST", session.path() + "/uploads" + Writes.query(upload))
+        String mode = upload.file().merges() ? "&mode=merge" : "";
+        Message open = Message.of("POST", session.path() + "/uploads" + Writes.query(upload) + mode)
                 .with("Idempotency-Key", key);
         Call opened = writes.settle(random, key, Step.OPEN, upload, open);
         if (opened.status() != 200) {
@@ -210,11 +232,17 @@ final class Uploader {
         boolean overwrites = random.nextInt(reshapes ? 4 : 8) == 0;
         DataFile file =
                 file(random, random.nextInt(12) == 0 ? 3 : 1, intent != Intent.BROKEN_FILE && random.nextInt(8) == 0);
+        if (session.profile.equals(Profile.NIGHTLY) && random.nextInt(3) == 0) {
+            file = nights.merge();
+        }
         return new Upload(
                 file, options(random), overwrites, reshapes && random.nextInt(6) > 0, intent, more(random, file));
     }
 
     private DataFile file(RandomGenerator random, int shrunkBy, boolean cut) {
+        if (session.profile.equals(Profile.NIGHTLY)) {
+            return nights.next(random, random.nextInt(12) > 0);
+        }
         int span = session.profile.fileSpan() / shrunkBy;
         String extra = session.profile.reshapes() && random.nextInt(3) > 0
                 ? Session.pick(random, DataFile.EXTRA_COLUMNS)
@@ -230,7 +258,9 @@ final class Uploader {
         if (random.nextInt(4) == 0) {
             more.put("allow_shrink", "true");
         }
-        if (random.nextInt(8) == 0) {
+        if (file.merges()) {
+            more.put("delete_column", DataFile.DELETE_COLUMN);
+        } else if (random.nextInt(8) == 0) {
             more.put("expect_rows", Long.toString(file.digest().rows() + random.nextInt(4) / 3));
         }
         if (file.extra() != null && random.nextInt(3) == 0) {

@@ -21,9 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +37,7 @@ import java.util.stream.IntStream;
 /** Uses a few tables of a new tenant until it is told to finish. The seed fixes its choices, but not their timing. */
 public final class Workload implements AutoCloseable {
     private static final long LATE_LANDING_MICROS = 15_000_000;
+    private static final Duration HOLD_PATIENCE = Duration.ofMinutes(1);
 
     private final Supplier<Cluster> cluster;
     private final Recorder recorder;
@@ -48,6 +53,9 @@ public final class Workload implements AutoCloseable {
     private volatile boolean spareCopies;
     private final Queue<Long> openSingleCopies = new ConcurrentLinkedQueue<>();
     private final Semaphore commits = new Semaphore(0);
+
+    /** Or another upload would overtake one that is held. */
+    private final Lock nightlyTurn = new ReentrantLock(true);
 
     private record Clients(Session session, Writes writes, Reader reader, Listings listings, Uploader uploader) {}
 
@@ -78,9 +86,17 @@ public final class Workload implements AutoCloseable {
         return Almanac.connect(urls, token, ClientOptions.DEFAULT.withTls(cluster.tls()));
     }
 
-    /** Returns once every table has its first file and the load is running. */
-    public void start() throws InterruptedException {
-        for (Profile profile : Profile.ALL) {
+    /**
+     * Returns once every table has its first file and the load is running.
+     *
+     * @param nightly whether to add the table of large nightly files, which is too much for a small machine
+     */
+    public void start(boolean nightly) throws InterruptedException {
+        List<Profile> profiles = new ArrayList<>(Profile.ALL);
+        if (nightly) {
+            profiles.add(Profile.NIGHTLY);
+        }
+        for (Profile profile : profiles) {
             Session session = new Session(cluster, http, recorder, tenant, profile);
             Library table = new Library(library.table(tenant, profile.table()), client);
             Writes writes = new Writes(session, table);
@@ -141,7 +157,14 @@ public final class Workload implements AutoCloseable {
             Editor editor = new Editor(table.session(), table.writes(), reader);
             every(Math.ceilDiv(profile.editMillis(), editFactor), 24, editor::edit);
             every(5 * profile.editMillis(), 1, editor::editOrClear);
-            every(profile.uploadMillis(), 2, table.uploader()::change);
+            if (profile.equals(Profile.NIGHTLY)) {
+                every(
+                        profile.uploadMillis(),
+                        1,
+                        random -> inNightlyTurn(() -> table.uploader().change(random)));
+            } else {
+                every(profile.uploadMillis(), 2, table.uploader()::change);
+            }
             every(300, 4, table.writes()::repeat);
             every(50, 32, reader::lookup);
             every(profile.stages() ? 10_000 : 4000, 1, reader::scan);
@@ -160,6 +183,36 @@ public final class Workload implements AutoCloseable {
     public boolean awaitCommit(Duration limit) throws InterruptedException {
         commits.drainPermits();
         return commits.tryAcquire(limit.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Starts an upload to the nightly table, and returns when most of its file is sent or it has ended. The rest goes once
+     * {@code goOn} is completed.
+     *
+     * @param alike whether the file is much like the last one
+     */
+    public void holdUpload(boolean alike, CompletableFuture<?> goOn) throws InterruptedException {
+        CountDownLatch midway = new CountDownLatch(1);
+        SplittableRandom random = seeds.split();
+        load.start(() -> inNightlyTurn(() -> {
+            tables.getLast().uploader().holdMidway(random, alike, () -> {
+                midway.countDown();
+                goOn.join();
+            });
+            midway.countDown();
+        }));
+        if (!midway.await(HOLD_PATIENCE.toSeconds(), TimeUnit.SECONDS)) {
+            System.out.println("  No upload got under way, so this fault isn't aimed");
+        }
+    }
+
+    private void inNightlyTurn(Runnable upload) {
+        nightlyTurn.lock();
+        try {
+            upload.run();
+        } finally {
+            nightlyTurn.unlock();
+        }
     }
 
     /** Lets every write reach its outcome, then reads each table whole and through every serving node. */

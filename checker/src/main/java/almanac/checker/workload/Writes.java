@@ -142,7 +142,9 @@ final class Writes {
                     session.unique(),
                     upload.file().span(),
                     upload.file().extra(),
-                    upload.file().cut());
+                    upload.file().cut(),
+                    0,
+                    upload.file().under());
             return new Upload(
                     file,
                     upload.options(),
@@ -162,8 +164,7 @@ final class Writes {
             case Request.Drop _ -> Message.of("DELETE", table);
             case Edits batch -> message(batch);
             case Upload upload ->
-                new Message(
-                        "POST", table + "/replace" + query(upload), BodyPublishers.ofByteArray(csv(upload)), Map.of());
+                new Message("POST", table + route(upload), BodyPublishers.ofByteArray(csv(upload)), Map.of());
             case Request.Restore restore ->
                 Message.of("POST", table + "/restore" + query(restore.options()), Map.of("version", restore.version()));
             case Request.Undo undo -> Message.of("POST", table + "/uploads/" + undo.upload() + "/undo");
@@ -193,6 +194,11 @@ final class Writes {
         byte[] broken = Arrays.copyOf(whole, whole.length + 1);
         broken[whole.length] = 'x';
         return broken;
+    }
+
+    /** Where an upload goes in one request, below its table's path. */
+    static String route(Upload upload) {
+        return (upload.file().merges() ? "/merge" : "/replace") + query(upload);
     }
 
     static String query(Upload upload) {

@@ -21,6 +21,9 @@ class EarlierEditsTest extends DoctoredRecord {
             .findFirst()
             .orElseThrow();
 
+    /** It doesn't name the edited row. */
+    private static final DataFile MERGE = new DataFile(1, 200, null, false).mergedInto(DataFile.NONE);
+
     @Test
     void catchesAFileThatWinsAClashUnasked() {
         call("upload", Step.WRITE, upload(CLASHING, Map.of()), 200, reply(3, CLASHING, DataFile.NONE, 0, 1, 1));
@@ -55,6 +58,35 @@ class EarlierEditsTest extends DoctoredRecord {
         assertThat(broken()).isEmpty();
         call("doctored", Step.WRITE, upload(CLASHING, Map.of()), 200, reply(4, CLASHING, whole, 1, 1, 0));
         assertThat(broken()).containsExactly(Promise.WHOLE_FILES);
+    }
+
+    @Test
+    void catchesAMergeThatCountsAnEditOfAnotherKey() {
+        call(
+                "merge",
+                Step.WRITE,
+                upload(MERGE, Map.of()),
+                200,
+                compared(reply(3, MERGE, DataFile.NONE, 0, 0, 0), MERGE));
+        lookup(0, 3, "x");
+        assertThat(broken()).isEmpty();
+        String again = compared(reply(4, MERGE, MERGE, 1, 0, 0), DataFile.NONE);
+        call("doctored", Step.WRITE, upload(MERGE, Map.of()), 200, again);
+        assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    @Test
+    void catchesAWrongCountOfADifference() {
+        String reply = compared(reply(3, CLASHING, DataFile.NONE, 1, 1, 0), CLASHING);
+        call("honest", Step.WRITE, upload(CLASHING, Map.of()), 200, reply);
+        assertThat(broken()).isEmpty();
+        String again = compared(reply(4, CLASHING, CLASHING, 1, 1, 0), CLASHING);
+        call("doctored", Step.WRITE, upload(CLASHING, Map.of()), 200, again);
+        assertThat(broken()).containsExactly(Promise.UPLOAD_COUNTS);
+    }
+
+    private static String compared(String reply, DataFile added) {
+        return reply.replace("}", ",'added':" + added.digest().rows() + ",'changed':0,'removed':0}");
     }
 
     private static Upload upload(DataFile file, Map<String, String> options) {
