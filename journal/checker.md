@@ -212,3 +212,23 @@ The third pass ran on saturated cores, so its stalls say little. Runs before e42
 
 A review of these corrections found two too loose. A full disk now excuses a closed upload only on a store node or a builder; the runs above were judged before
 that. The excuse for a put that may be older than its column still covers puts that aren't, since the model forgets when a carried put was made.
+
+## Nightly files and faults in mid-stream
+
+Large uploads came to spread while they arrive, and to be stored as differences. The checker saw little of either: any two of its files
+differed in most rows, and a 40 MB file crosses loopback too fast for a random fault to meet it.
+
+A file now has a night as well as a seed, and each night draws one row in 50 anew, so a record still holds no rows. A merge is a file
+that names one key in 37, laid over the model's previous file. To aim a fault, the client stops sending at 75 to 98% and the fault is made
+meanwhile; the table's other uploads wait, since the first to commit would win. The table is left out on the combined layout, to keep CI short.
+
+| Commit | Kinds | Seed | Faults | Differences, whole, merges | Violations |
+|---|---|---|---|---|---|
+| 4149c67 | The default mix | 701 | 19 | | 0, up to a third recovery. That failed because the next run was started on its ports, and the record was cut there |
+| 4149c67 | `shrink_stores`; time ran out before `grow_stores` | 702 | 4 | | 0 |
+| 3795428 | Mid-stream; one fault found no upload to aim at | 703 | 4 | 2, 4, 1 | 0 |
+| 3795428 | Mid-stream | 704 | 8 | 10, 8, 2 | 0 |
+| 2043e8e | Mid-stream | 705 | 5 | 3, 5, 0 | 0 |
+
+The load average was 100 to 300 on 32 cores, so few faults fitted into each run. No bug was planted to show that the new faults can
+catch one, and the report doesn't tell why a nightly file was stored whole, or whether differences were merged in the background.
