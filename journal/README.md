@@ -6,21 +6,30 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [An own table format, beside stock Iceberg](own-format.md)
 - [How an upload and edits meet](rebase-rules.md)
+- [Entries hold places, and notes hold the rest](rule-for-earlier-edits.md)
 - [One pack for many tables, beside an object for each commit](packs.md)
 - [Where an edit's time goes](edit-path.md)
+- [What an edit costs, and what was done about it](edit-cost.md)
 - [Which runs to merge](compaction.md)
 - [Deleting objects safely](cleaning.md)
 - [Memory that rose through the soak](memory.md)
 - [Own workflows, beside Temporal](own-workflows.md)
+- [A key is honoured before anything else](late-retries.md)
 
 ## Uploads
 
 - [The replace under load: bulk work runs no wider than its bottleneck](main-job.md)
+- [Row files: saving and spreading an upload while it arrives](row-files.md)
+- [Differences: a replace that costs what it changes](differences.md)
+- [Merges, and exports that come back as edits](merges.md)
+- [An upload in many small parts](small-parts.md)
 - [The storm: one swap for a small upload, and heaps that are touched first](small-uploads.md)
 - [S3 under the load](s3.md)
 - [Shipping a table: finished files, compressed where they cross a network](shipping.md)
 - [Parsing CSV: a byte scanner, cut by reading quotes backward](csv-parser.md)
+- [Files in doubt: judge the top, rewrite the rest](doubtful-files.md)
 - [Sorting uploads: indexed runs under one memory budget](upload-sort.md)
+- [Uploads that kill builders, and builders that fail uploads](failing-builders.md)
 
 ## Copies and lookups
 
@@ -34,12 +43,14 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spreading a table to 20 copies](spread.md)
 - [The HTTP and RESP layer](http-and-resp.md)
 - [The client: getting round a node that is dead, frozen or behind](client.md)
+- [Clients that send exactly what they were given](exact-clients.md)
 
 ## The store
 
 - [Small objects share log files](store-small-objects.md)
 - [Bulk writes are synced in slices](store-bulk-writes.md)
 - [Repair follows each peer's arrivals](store-repair.md)
+- [Changing the list of stores](store-lists.md)
 
 ## The pointer service
 
@@ -47,14 +58,22 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Restarting a Raft member whose disk may be old](pointer-recovery.md)
 - [Latency of swaps and of the feed](pointer-latency.md)
 - [Failover in two seconds, and the cold start](failover.md)
+- [A pointer member that is alive and does nothing](pointer-progress.md)
 
 ## Running it
 
 - [Backup, and the versions after a recovery](backup-and-recovery.md)
+- [Which backup is the newest, and whose it is](backup-lineage.md)
+- [Tying data to its cluster and its history](identity.md)
+- [Revoking a token](revocation.md)
+- [Keys in paths, and cells in spreadsheets](keys-in-paths.md)
+- [Failures that nobody sees](troubles.md)
 - [Adding and removing nodes](changing-nodes.md)
 - [Planned stops, and changing the pointer nodes under load](planned-changes.md)
+- [Nodes that come back at new addresses](new-addresses.md)
 - [TLS](tls.md)
 - [Fairness between tenants](fairness.md)
+- [One budget for a node's work](admission.md)
 - [The command line: builds, processes and uploads in parts](command-line.md)
 - [The web page](web-page.md)
 
@@ -63,6 +82,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The seeded simulation](simulation.md)
 - [Bugs that the simulation and its tests found](bugs.md)
 - [The black-box checker](checker.md)
+- [One reference model for the rule for earlier edits](reference-model.md)
 - [Do the adapters keep the ports' contracts?](adapter-review.md)
 - [Does the code match its libraries?](library-review.md)
 - [A review of the code's design](design-review.md)

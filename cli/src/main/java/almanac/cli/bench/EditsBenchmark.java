@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
         mixinStandardHelpOptions = true,
         description = "Edit rows among lookups, with no upload: at a rate or at peak, spread or on one table.")
 final class EditsBenchmark extends UnderLoad {
-    private static final int TARGET_P99_MILLIS = 15;
+    private static final int TARGET_P99_MILLIS = 10;
 
     @Option(names = "--hot", description = "Send every edit to the hot table.")
     boolean hot;
