@@ -46,3 +46,7 @@ the benchmark should not depend on the client that it may be used to judge.
 
 The CSV file is written to a RAM disk before the clock starts, and sent with `sendfile`. A soak alternates between two
 files, because making a new one during the run would take every core for seconds.
+
+## Release 0.1.0's runs
+
+`docs/performance.md` and `docs/scale.md` at commit fdb2d03 name the commit of each of that release's figures.
