@@ -50,6 +50,13 @@ A wrong guess: that the store's paced writes held the upload back. The receiver 
 Three changes went in on reasoning alone, and have no gain of their own measured: a window of 8 chunks for each thread in place of 4, since chunks are handed on in order
 and one delayed thread holds up the rest; 4,096 index partitions in place of 1,024, so that one fits a core's cache at 300M rows; and up to 32 partitions rebased at once.
 
+## Five runs against fdb2d03
+
+Commit 2c5f068 took 15.65 s at the median (13.8 to 17.2), and fdb2d03 20.88 (17.6 to 32.8). But the guards got worse: lookups' p99 was 9 to 24 ms against 5 to 7,
+and edits were visible in 139 to 188 ms against 60 to 142. The trace shows 27 to 30 cores busy, against 20 to 25. So `nice` alone doesn't protect the
+lookups on these virtual cores. The serving nodes used 216 to 240 CPU seconds, more than twice the 87 of the run with 150M rows. The three unmeasured changes
+above and `Blanks` came in between, and are the suspects. These runs came before a table's commits were put in flight together.
+
 ## Left
 
 - Hashing in the same pass as unpacking would save about 10 ns a row on each copy.
