@@ -57,6 +57,18 @@ and edits were visible in 139 to 188 ms against 60 to 142. The trace shows 27 to
 lookups on these virtual cores. The serving nodes used 216 to 240 CPU seconds, more than twice the 87 of the run with 150M rows. The three unmeasured changes
 above and `Blanks` came in between, and are the suspects. These runs came before a table's commits were put in flight together.
 
+## Fewer threads
+
+Two settings then ran in turn, three times each, at da8b0ed with 20,000 tables. All six runs met the guards.
+
+| Parsing threads, and threads for each copy | Live, s | Lookup p99, ms | Edit visible p99, ms |
+|---|---|---|---|
+| 4 and 3 | 31.4, 17.6, 17.2 | 4.2, 3.2, 3.0 | 58, 48, 40 |
+| 5 and 4, now the default | 16.4, 14.8, 14.7 | 4.5, 4.2, 4.0 | 59, 46, 46 |
+
+The wrong guess was that low priority makes more threads free. The 31.4 s were that machine's first run, with twice the serving nodes' CPU time; it was not traced.
+The default has not yet run five times in turn with fdb2d03 at 100,000 tables.
+
 ## Left
 
 - Hashing in the same pass as unpacking would save about 10 ns a row on each copy.

@@ -46,8 +46,8 @@ import java.util.Map;
  */
 public final class RunningNode implements AutoCloseable {
     private static final long DAY_SECONDS = 24 * 60 * 60;
-    /** Enough to keep up with one connection. More work in bursts, behind which lookups wait for a core. */
-    private static final int BUILD_THREADS_BESIDE_LOOKUPS = 10;
+    /** More only fill the machine, so that lookups wait for a core. See journal/row-files.md. */
+    private static final int BUILD_THREADS_BESIDE_LOOKUPS = 5;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
@@ -123,7 +123,7 @@ public final class RunningNode implements AutoCloseable {
                 Neighbours.overHttp(id -> roster.current().node(id), network),
                 (int) cluster.setting(
                         "copy_threads",
-                        Math.clamp(cores * 2 / 3 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8)),
+                        Math.clamp(cores * 3 / 8 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8)),
                 Trash.bytesPerSecond(cluster));
         // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
         long budgetBytes =
