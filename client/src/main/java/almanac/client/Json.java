@@ -7,13 +7,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Conversions between JSON and plain values. */
 final class Json {
-    private static final JsonMapper MAPPER = new JsonMapper();
+    /** Column names stay out of Jackson's shared table of names, which fails when too many hash alike. */
+    private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .build());
 
     private Json() {}
 

@@ -24,12 +24,16 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /** Turns records into bytes, for calls between nodes and for the catalog: a format version, then CBOR. */
 public final class Cbor {
     private static final int FORMAT_VERSION = 1;
-    private static final CBORMapper MAPPER = CBORMapper.builder()
+    private static final CBORMapper MAPPER = CBORMapper.builder(CBORFactory.builder()
+                    // Names are users' text, and Jackson's shared table of names fails when too many hash alike.
+                    .disable(CBORFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                    .build())
             .changeDefaultVisibility(seen -> seen.withIsGetterVisibility(JsonAutoDetect.Visibility.NONE))
             // A record from an earlier release lacks the newer fields.
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)

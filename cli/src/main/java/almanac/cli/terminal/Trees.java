@@ -2,6 +2,7 @@ package almanac.cli.terminal;
 
 import almanac.client.JsonTree;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -10,7 +11,10 @@ import tools.jackson.databind.module.SimpleModule;
 
 /** Hands the client's JSON to the command line's own Jackson, to be reshaped or printed. */
 public final class Trees {
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+    /** Jackson's table of names would fail on many column names that hash alike. */
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                    .build())
             .addModule(new SimpleModule().addSerializer(JsonTree.class, new ValueSerializer<>() {
                 @Override
                 public void serialize(JsonTree value, JsonGenerator out, SerializationContext context) {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
 
 /**
  * One backup: a magic number and a format version, then a {@link Header}, then as many {@link SavedTable}s as that
@@ -130,7 +131,7 @@ final class BackupFile {
                 byte[] frame = frame();
                 Header read = Cbor.decode(frame, 0, Header.class);
                 return format == 1 ? read.of(Cbor.decode(frame, 0, AdminToken.class)) : read;
-            } catch (CorruptFileException e) {
+            } catch (CorruptFileException | JacksonException e) {
                 throw new BackupException(file + ": " + e.getMessage());
             }
         }

@@ -93,8 +93,13 @@ record BackupFolder(Path path) {
         Files.move(draft, name, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    /** Publishes a backup's own file, once the names of its objects are safe. */
+    /** Publishes a backup's own file, once it has been read back and the names of its objects are safe. */
     void complete(Path draft, Path name) throws IOException {
+        try {
+            objectsOf(draft);
+        } catch (RuntimeException e) {
+            throw new BackupException("the new backup can't be read back, so none was made. " + e.getMessage());
+        }
         Disk.sync(objects());
         publish(draft, name);
         Disk.sync(path);
@@ -116,9 +121,9 @@ record BackupFolder(Path path) {
         Set<Path> needed = new HashSet<>();
         for (Path backup : backups()) {
             if (!superseded.contains(backup)) {
-                try (BackupFile.Reader reader = new BackupFile.Reader(backup)) {
-                    reader.tables().forEach(table -> table.objects().forEach(file -> needed.add(objectOf(file))));
-                } catch (BackupException e) {
+                try {
+                    needed.addAll(objectsOf(backup));
+                } catch (IOException | RuntimeException e) {
                     throw new BackupException("the new backup is complete, but --keep deleted nothing, since it can't"
                             + " tell which files " + backup + " needs. Move that away. " + e.getMessage());
                 }
@@ -150,6 +155,16 @@ record BackupFolder(Path path) {
         if (Files.isWritable(path)) {
             Files.createFile(path.resolve(RECOVERED + version));
             Disk.sync(path);
+        }
+    }
+
+    /** Reads all of a backup's own file. */
+    private List<Path> objectsOf(Path backup) throws IOException {
+        try (BackupFile.Reader reader = new BackupFile.Reader(backup)) {
+            return reader.tables()
+                    .flatMap(table -> table.objects().stream())
+                    .map(this::objectOf)
+                    .toList();
         }
     }
 

@@ -1,7 +1,6 @@
 package almanac.server.backup;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -28,7 +27,7 @@ record Shelf(List<Entry> entries, List<Path> unreadable) {
         for (Path file : folder.backups()) {
             try {
                 entries.add(Entry.of(file, BackupFile.headerOf(file)));
-            } catch (BackupException | IOException | UncheckedIOException _) {
+            } catch (IOException | RuntimeException _) {
                 unreadable.add(file);
             }
         }

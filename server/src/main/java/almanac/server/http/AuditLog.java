@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,7 +25,11 @@ final class AuditLog {
     static final String CLIENT_HEADER = "Almanac-Client";
 
     private static final Logger LOG = LoggerFactory.getLogger("audit");
-    private static final JsonMapper JSON = new JsonMapper();
+    /** Replies hold column names, which stay out of a table that all requests share. */
+    private static final JsonMapper JSON = new JsonMapper(JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+            .build());
+
     private static final Pattern UNAUDITED = Pattern.compile(".*/(row|rows|edits|lookup|parts|braids)(/.*)?");
     private static final List<String> RESULTS = List.of("id", "upload", "version", "rows", "resumed");
 
