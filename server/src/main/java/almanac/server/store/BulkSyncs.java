@@ -43,7 +43,7 @@ final class BulkSyncs {
 
     /** Sends a slice to the disk, without the flush that the edits' syncs would queue behind. */
     void writeBack(Path file, long bytes) throws IOException {
-        inTurn(bytes, () -> WriteBack.all(file));
+        inTurn(bytes, () -> PageCache.writeBack(file));
     }
 
     void sync(FileChannel channel, long bytes) throws IOException {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +78,7 @@ final class LocalObjects implements AutoCloseable {
                     LogFile file = LogFile.open(path);
                     logFiles.add(file);
                     logNumbers.set(file.number());
-                    found.addAll(file.scan());
+                    found.addAll(file.recover());
                 }
             }
             space.measure(() -> found.stream()
@@ -157,13 +158,20 @@ final class LocalObjects implements AutoCloseable {
         space.measure(this::bytes);
     }
 
+    /** One file's failure is thrown once the others are done. */
     void wipeDeleted() throws IOException {
+        IOException failure = null;
         for (LogFile file : logFiles) {
             try {
                 file.wipeDeleted();
-            } catch (ClosedChannelException _) {
+            } catch (NoSuchFileException _) {
                 // The whole file has gone.
+            } catch (IOException e) {
+                failure = e;
             }
+        }
+        if (failure != null) {
+            throw failure;
         }
     }
 
@@ -219,7 +227,7 @@ final class LocalObjects implements AutoCloseable {
             LOG.debug("the log that held {} is gone already", stored.seal().name());
         } catch (IOException e) {
             LOG.warn(
-                    "could not free {}; it comes back at a restart",
+                    "could not free {}; it may come back at a restart",
                     stored.seal().name(),
                     e);
         }

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,18 +42,24 @@ final class LogFile {
     private static final byte LIVE = 0;
     private static final byte DELETED = (byte) 0xd5;
 
+    /** More than a group, the zeros after it and one of the kernel's largest pages together. */
+    private static final int TAIL_BYTES = 8 << 20;
+
+    /** Bytes that are to be zeroed, and the record whose content they are, if that has a header. */
+    private record Remains(int from, int to, Stored.@Nullable InLog record) {}
+
     private final Path path;
     private final FileChannel channel;
     private final long number;
     private final int salt;
     private final AtomicLong liveBytes = new AtomicLong();
-    private final Queue<Stored.InLog> unwiped = new ConcurrentLinkedQueue<>();
+    private final Queue<Remains> unwiped = new ConcurrentLinkedQueue<>();
     private int dueForWiping;
     private int zeroedTo;
     private volatile int size;
     private volatile boolean finished;
 
-    private LogFile(Path path, FileChannel channel) {
+    LogFile(Path path, FileChannel channel) {
         String name = path.getFileName().toString();
         this.path = path;
         this.channel = channel;
@@ -74,6 +82,8 @@ final class LogFile {
         try {
             file.channel.force(false);
             file.size = Math.toIntExact(file.channel.size());
+            // Only the last group's sync can have failed, and no later sync writes it again.
+            PageCache.forget(path, Math.max(0, file.size - TAIL_BYTES));
         } catch (IOException e) {
             file.channel.close();
             throw e;
@@ -107,14 +117,30 @@ final class LogFile {
     void append(ByteBuffer group) throws IOException {
         int start = size;
         size = start + group.remaining();
-        Disk.write(channel, start, group);
-        if (size > zeroedTo) {
-            // A file that gets little is given little.
-            int ahead = Math.min(size, ZEROS.capacity());
-            Disk.write(channel, size, ZEROS.slice(0, ahead));
-            zeroedTo = size + ahead;
+        try {
+            Disk.write(channel, start, group);
+            if (size > zeroedTo) {
+                // A file that gets little is given little.
+                int ahead = Math.min(size, ZEROS.capacity());
+                Disk.write(channel, size, ZEROS.slice(0, ahead));
+                zeroedTo = size + ahead;
+            }
+            channel.force(false);
+        } catch (IOException e) {
+            // Or its records could be read from memory as if they were saved, and no deletion would wipe them.
+            size = start;
+            try {
+                channel.truncate(start);
+            } catch (IOException also) {
+                e.addSuppressed(also);
+            }
+            throw e;
         }
-        channel.force(false);
+    }
+
+    /** The live records of a file that was just opened. What is left of deleted and torn ones is wiped later. */
+    List<Stored.InLog> recover() throws IOException {
+        return scan(unwiped::add);
     }
 
     /**
@@ -122,59 +148,70 @@ final class LogFile {
      * write and is left out; an earlier one was synced, so it stays known and is reported as corrupt when it is read.
      */
     List<Stored.InLog> scan() throws IOException {
+        return scan(_ -> {});
+    }
+
+    private List<Stored.InLog> scan(Consumer<Remains> toWipe) throws IOException {
         ByteBuffer bytes = Disk.read(channel, 0, size);
-        List<Stored.InLog> records = new ArrayList<>();
-        int lastGroup = 0;
+        List<Stored.InLog> records = decodeAll(bytes);
+        int lastGroup = records.isEmpty() ? 0 : bytes.getInt(records.getLast().position() + GROUP_AT);
+        List<Stored.InLog> live = new ArrayList<>();
+        List<Remains> remains = new ArrayList<>();
         int expected = 0;
-        for (int position = 0; position + NAME_AT < size; ) {
-            Stored.InLog record = decode(bytes, position);
-            if (record == null) {
-                position++;
-                continue;
-            }
+        for (Stored.InLog record : records) {
+            int position = record.position();
             if (position != expected) {
                 LOG.warn(
                         "{} is damaged from byte {} to {}; a peer must supply what was there",
                         path,
                         expected,
                         position);
+                remains.add(new Remains(Math.max(expected, lastGroup), position, null));
             }
-            lastGroup = bytes.getInt(position + GROUP_AT);
-            if (bytes.get(position + STATE_AT) != DELETED) {
-                records.add(record);
-            } else if (isWhole(bytes, record)) {
-                unwiped.add(record);
+            if (bytes.get(position + STATE_AT) == DELETED || (position >= lastGroup && !isWhole(bytes, record))) {
+                remains.add(contentOf(record));
+            } else {
+                live.add(record);
             }
-            position += recordBytes(record.seal());
-            expected = position;
+            expected = position + recordBytes(record.seal());
         }
+        remains.add(new Remains(expected, size, null));
+        remains.stream().filter(left -> !isZero(bytes, left)).forEach(toWipe);
         // The zeros ahead were not counted as used while the file was written, so they aren't now.
         size = Math.min(size, expected);
-        int synced = lastGroup;
-        records.removeIf(record -> record.position() >= synced && !isWhole(bytes, record));
-        return records;
+        return live;
     }
 
     /** Written in place, so it works on a full disk. Not synced: a power cut may bring the object back. */
     void markDeleted(Stored.InLog record) throws IOException {
-        Disk.write(channel, record.position() + STATE_AT, ByteBuffer.wrap(new byte[] {DELETED}));
-        unwiped.add(record);
+        unwiped.add(contentOf(record));
+        mark(channel, record);
     }
 
     /**
      * Zeroes the content of the records that were deleted before the last call, so that none stays on the disk for as long as
-     * its neighbours live. One thread.
+     * its neighbours live. After a failure, the next call does it all again. One thread.
      */
     void wipeDeleted() throws IOException {
-        if (dueForWiping > 0) {
-            // Or a power cut could leave a live record without its content.
-            channel.force(false);
-        }
-        for (; dueForWiping > 0; dueForWiping--) {
-            Stored.InLog record = unwiped.element();
-            int bytes = record.seal().sealedBytes() - Seal.HEADER_BYTES;
-            Disk.write(channel, sealedAt(record) + Seal.HEADER_BYTES, ZEROS.slice(0, bytes));
-            unwiped.remove();
+        List<Remains> due = unwiped.stream().limit(dueForWiping).toList();
+        if (!due.isEmpty()) {
+            // Linux reports a failed write once for each open file, and the writer must get its own report.
+            try (FileChannel own = FileChannel.open(path, WRITE)) {
+                for (Remains remains : due) {
+                    if (remains.record() != null) {
+                        mark(own, remains.record());
+                    }
+                }
+                // Or a power cut could leave a live record without its content.
+                own.force(false);
+                for (Remains remains : due) {
+                    for (int at = remains.from(); at < remains.to(); at += ZEROS.capacity()) {
+                        Disk.write(own, at, ZEROS.slice(0, Math.min(remains.to() - at, ZEROS.capacity())));
+                    }
+                }
+                own.force(false);
+            }
+            due.forEach(_ -> unwiped.remove());
         }
         dueForWiping = unwiped.size();
     }
@@ -210,6 +247,35 @@ final class LogFile {
     void delete() throws IOException {
         channel.close();
         Files.deleteIfExists(path);
+    }
+
+    private static void mark(FileChannel channel, Stored.InLog record) throws IOException {
+        Disk.write(channel, record.position() + STATE_AT, ByteBuffer.wrap(new byte[] {DELETED}));
+    }
+
+    private Remains contentOf(Stored.InLog record) {
+        int start = sealedAt(record);
+        return new Remains(
+                start + Seal.HEADER_BYTES, Math.min(size, start + record.seal().sealedBytes()), record);
+    }
+
+    private static boolean isZero(ByteBuffer bytes, Remains remains) {
+        return IntStream.range(remains.from(), remains.to()).allMatch(at -> bytes.get(at) == 0);
+    }
+
+    /** Every record whose header is sound. */
+    private List<Stored.InLog> decodeAll(ByteBuffer bytes) throws IOException {
+        List<Stored.InLog> records = new ArrayList<>();
+        for (int position = 0; position + NAME_AT < size; ) {
+            Stored.InLog record = decode(bytes, position);
+            if (record == null) {
+                position++;
+            } else {
+                records.add(record);
+                position += recordBytes(record.seal());
+            }
+        }
+        return records;
     }
 
     private Stored.@Nullable InLog decode(ByteBuffer bytes, int position) throws IOException {

@@ -95,6 +95,28 @@ class LogRecoveryTest {
     }
 
     @Test
+    void whatATornWriteLeftIsWipedWhicheverByteItLacks() throws IOException {
+        try (LocalObjects objects = open()) {
+            save(objects, "a", "stays where it is...".getBytes(US_ASCII));
+            save(objects, "b", "torn secret, secret!".getBytes(US_ASCII));
+        }
+        byte[] whole = records(onlyLog(), 2);
+        for (int at = whole.length / 2; at < whole.length; at++) {
+            byte[] torn = whole.clone();
+            torn[at] ^= 0x10;
+            Files.write(onlyLog(), torn);
+            try (LocalObjects objects = open()) {
+                objects.delete(List.of("b"));
+                objects.wipeDeleted();
+                objects.wipeDeleted();
+            }
+            assertThat(Files.readString(onlyLog(), ISO_8859_1))
+                    .contains("stays where it is...")
+                    .doesNotContain("secret");
+        }
+    }
+
+    @Test
     void deletesOutliveARestart() throws IOException {
         write("a", "b");
         try (LocalObjects objects = open()) {

@@ -1,0 +1,92 @@
+package almanac.server.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a log does when one write or sync fails. */
+class LogFailureTest {
+    private Path path;
+    private FailingChannel disk;
+    private LogFile log;
+
+    @BeforeEach
+    void create(@TempDir Path folder) throws IOException {
+        path = folder.resolve("0000000000000001-00000000.log");
+        disk = new FailingChannel(FileChannel.open(path, CREATE_NEW, READ, WRITE));
+        log = new LogFile(path, disk);
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        disk.close();
+    }
+
+    @Test
+    void writerLearnsOfAFailedSyncThoughTheWiperSyncsFirst() throws IOException {
+        log.markDeleted(append("deleted"));
+        log.wipeDeleted();
+        disk.failsNextSync = true;
+        var _ = catchIOException(log::wipeDeleted);
+
+        assertThatIOException().isThrownBy(() -> append("unwritten"));
+    }
+
+    @Test
+    void groupWhoseSyncFailedIsNotThereAfterARestart() throws IOException {
+        append("saved");
+        disk.failsNextSync = true;
+        assertThatIOException().isThrownBy(() -> append("failed"));
+
+        assertThat(afterARestart()).containsExactly("saved");
+        assertThat(Files.readString(path, ISO_8859_1)).doesNotContain("content-failed");
+    }
+
+    @Test
+    void recordThatCouldNotBeMarkedIsStillWiped() throws IOException {
+        Stored.InLog deleted = append("deleted");
+        append("kept");
+        disk.failsNextWrite = true;
+        assertThatIOException().isThrownBy(() -> log.markDeleted(deleted));
+        log.wipeDeleted();
+        log.wipeDeleted();
+
+        assertThat(Files.readString(path, ISO_8859_1)).doesNotContain("content-deleted");
+        assertThat(afterARestart()).containsExactly("kept");
+    }
+
+    private Stored.InLog append(String name) throws IOException {
+        byte[] content = ("content-" + name).getBytes(US_ASCII);
+        ByteBuffer sealed = ByteBuffer.allocate(1000)
+                .put(Seal.prefixOf(name, content, 1))
+                .put(content)
+                .flip();
+        ByteBuffer group = ByteBuffer.allocate(1000);
+        Stored.InLog record = log.encode(Seal.verified(name, sealed), sealed, group);
+        log.append(group.flip());
+        return record;
+    }
+
+    private List<String> afterARestart() throws IOException {
+        LogFile again = LogFile.open(path);
+        try (FileChannel _ = again.channel()) {
+            return again.scan().stream().map(record -> record.seal().name()).toList();
+        }
+    }
+}
