@@ -68,6 +68,10 @@ public record FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, lon
 
     /** With {@code output} in the place of {@code input}, and later differences on top. Unchanged unless that is its start. */
     FileLayer fold(FileLayer input, FileLayer output) {
+        if (output.rows != input.rows) {
+            // The fold has corrected the count. A later upload may have done so too, or have built on the wrong one.
+            return equals(input) ? output : this;
+        }
         if (!keyed.equals(input.keyed)
                 || !rowSet.equals(input.rowSet)
                 || Collections.indexOfSubList(differences, input.differences) != 0) {

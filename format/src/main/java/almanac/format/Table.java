@@ -26,6 +26,14 @@ public record Table(Snapshot snapshot, Base base) {
         return requireNonNull(base.schema());
     }
 
+    /**
+     * Whether its file's {@link FileLayer#rows} can be relied on. A merge of an earlier build may have counted erased rows,
+     * and left too low a number, even one below 0. Whatever reads the whole file then counts it anew.
+     */
+    public boolean isCountSure() {
+        return snapshot.purgedThrough() == 0 || base.file().differences().isEmpty();
+    }
+
     public KeyHash hash() {
         return new KeyHash(snapshot.seed());
     }

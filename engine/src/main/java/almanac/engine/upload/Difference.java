@@ -55,7 +55,8 @@ final class Difference {
     private static final byte[] NO_CELLS = new byte[0];
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, NO_CELLS);
 
-    record Result(Run run, FileChanges changes) {}
+    /** @param rows the uploaded file's distinct keys */
+    record Result(Run run, FileChanges changes, long rows) {}
 
     private final Node node;
     private final PreviousFile.Open previous;
@@ -94,23 +95,28 @@ final class Difference {
         return Math.max(fresh.recordBytes(), bytesOf(file, file.rows() - repeated.getLongCardinality()));
     }
 
-    /** Each file is announced once it is saved, so that the copies fetch it while the others are made. */
-    Result write(ObjectWriter objects, Consumer<FileRef> onSaved) {
+    /**
+     * Each file is announced once it is saved, so that the copies fetch it while the others are made.
+     *
+     * @param isCountSure whether the previous file's count tells how many of its rows are gone
+     */
+    Result write(boolean isCountSure, ObjectWriter objects, Consumer<FileRef> onSaved) {
         Partitions inserts = new Partitions(fresh, objects, onSaved).fill(this::compare);
-        long lacking = previous.file().rows()
-                - repeated.getLongCardinality()
-                - kept.getLongCardinality()
-                - keptWithoutNumber.sum();
-        RecordSorter gone = findGone(lacking);
+        long shared = repeated.getLongCardinality() + kept.getLongCardinality() + keptWithoutNumber.sum();
+        long lacking = previous.file().rows() - shared;
+        RecordSorter gone = sorterFor(bytesOf(previous.file(), lacking) / 2);
+        findGone(isCountSure ? lacking : Long.MAX_VALUE, gone);
         Partitions deletes = new Partitions(gone, objects, onSaved)
                 .fill((slice, out) ->
                         gone.visit(slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED)));
         Run run = new Run(inserts.finish().inserts(), deletes.finish().deletes(), 0);
-        if (run.deletes().rows() != lacking) {
+        if (isCountSure && run.deletes().rows() != lacking) {
             throw new IllegalStateException(
                     "a difference removes " + run.deletes().rows() + " rows, where the file lacks " + lacking);
         }
-        return new Result(run, new FileChanges(run.inserts().rows() - changed.sum(), changed.sum(), lacking));
+        long added = run.inserts().rows() - changed.sum();
+        return new Result(
+                run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added);
     }
 
     private static long bytesOf(FileLayer file, long rows) {
@@ -189,10 +195,9 @@ final class Difference {
         changed.add(isUnchanged ? 0 : 1);
     }
 
-    /** The keys of the previous file that the upload lacks, of which there are so many. A key may be there several times. */
-    private RecordSorter findGone(long count) {
+    /** Adds the keys of the previous file that the upload lacks, of which there are at most so many. A key may come several times. */
+    private void findGone(long count, RecordSorter gone) {
         FileLayer file = previous.file();
-        RecordSorter gone = sorterFor(bytesOf(file, count) / 2);
         LongAdder found = new LongAdder();
         inParallel(
                 count == 0 ? 0 : file.rowSet().files().size(),
@@ -203,7 +208,6 @@ final class Difference {
                     fresh.bits(), Slice.bitsFor(file.layers(), node.sizes().sliceBytes()));
             inParallel(1 << bits, index -> add(goneWithoutNumber(new Slice(bits, index)), gone, found));
         }
-        return gone;
     }
 
     private static void add(List<Key> keys, RecordSorter gone, LongAdder found) {

@@ -40,15 +40,14 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
         Difference.Result result = (bytes <= node.sizes().keyedBytes() ? workshop.sorts() : workshop.largeSorts())
                 .with(() -> new Difference(
                                 node, previous, repeats, upload.options().duplicates(), fresh)
-                        .write(objects, saved -> {
+                        .write(table.isCountSure(), objects, saved -> {
                             if (!upload.options().dryRun()) {
                                 arrivals.staging.add(List.of(saved));
                             }
                         }));
-        long rows = file.rows() + result.changes().added() - result.changes().removed();
         return repeats.isEmpty() && result.run().bytes() > room
                 ? null
-                : Replacement.ofDifference(schema, result.run(), result.changes(), rows, endsWithLineBreak);
+                : Replacement.ofDifference(schema, result.run(), result.changes(), result.rows(), endsWithLineBreak);
     }
 
     /** All the rows of a file that is stored whole after all. */

@@ -116,7 +116,7 @@ public final class Folds {
             ahead.forEach(piece -> node.await(piece).forEach(writer::add));
             rows = new RowSet(writer.finish());
         }
-        if (rows.rows() != source.rows()) {
+        if (table.isCountSure() && rows.rows() != source.rows()) {
             throw new IllegalStateException("a file of " + source.rows() + " rows was folded into " + rows.rows());
         }
         FileBuilder builder = new FileBuilder(node, name, Duplicates.REFUSE, seed);
@@ -129,7 +129,7 @@ public final class Folds {
                     FileSet.EMPTY,
                     FileBuilder.saved(rows, objects),
                     List.of(),
-                    source.rows(),
+                    rows.rows(),
                     source.endsWithLineBreak());
             staging.index(file.rowSet(), seed, true);
         }

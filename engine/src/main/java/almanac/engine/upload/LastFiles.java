@@ -26,6 +26,9 @@ public final class LastFiles {
     /** A file under this share of a small table's limit is sent faster than it is asked about. */
     private static final int LEAST_SHARE = 8;
 
+    /** Rises whenever a file may leave other rows than it did in an earlier build, so that each is sent once more. */
+    private static final int READING_REVISION = 2;
+
     /**
      * @param head the digest of the file's start, by which a client tells most other files without reading them through
      * @param reading the fingerprint of the options that decide which rows its bytes are
@@ -41,7 +44,7 @@ public final class LastFiles {
         }
     }
 
-    private record Reading(long dialect, Duplicates duplicates) {}
+    private record Reading(int revision, long dialect, Duplicates duplicates) {}
 
     private final Node node;
 
@@ -135,6 +138,7 @@ public final class LastFiles {
     }
 
     private static long readingOf(long dialect, Upload upload) {
-        return Cbor.fingerprint(new Reading(dialect, upload.options().duplicates()));
+        return Cbor.fingerprint(
+                new Reading(READING_REVISION, dialect, upload.options().duplicates()));
     }
 }
