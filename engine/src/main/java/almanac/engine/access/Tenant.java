@@ -48,6 +48,19 @@ public record Tenant(long createdMillis, State state, List<Long> deletions) {
         return record.unchanged();
     }
 
+    /** When the mirror's record of the tenant last changed. That of a live one changes only when it is made. */
+    public static long generation(Catalog catalog, String name) {
+        return catalog.read(FAMILY, name).generation();
+    }
+
+    /** Whether the mirror shows that the tenant was deleted, and made again, after its record had that generation. */
+    public static boolean isMadeAgainSince(Catalog catalog, String name, long generation) {
+        Versioned<Tenant> record = catalog.read(FAMILY, name);
+        return record.generation() > generation
+                && record.get().state() == State.LIVE
+                && !record.get().deletions().isEmpty();
+    }
+
     static AlmanacException notFound(String name) {
         return ErrorCode.TENANT_NOT_FOUND.because("There is no tenant " + Problem.quote(name) + ". Make it first.");
     }

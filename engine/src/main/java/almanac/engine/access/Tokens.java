@@ -66,7 +66,9 @@ public final class Tokens {
             return admin.grant();
         }
         String id = idOf(token);
-        Token known = catalog.hasSynced() && !revocations.hasHeardOf(id) ? catalog.get(Token.FAMILY, id) : null;
+        // By then the copies of an earlier tenant with the same name have stopped answering.
+        Token known =
+                catalog.hasSynced() && !revocations.hasHeardOf(id) ? catalog.getOnceHeeded(Token.FAMILY, id) : null;
         return known != null && known.works() && MessageDigest.isEqual(hash, known.hash()) ? known.grant() : null;
     }
 

@@ -7,6 +7,7 @@ import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.TableScan;
+import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.Schema;
 import almanac.format.Snapshot;
@@ -97,17 +98,31 @@ public final class Reads {
     /** Newest first. */
     public Page<Committed> commits(TableName name, @Nullable String cursor, int limit, Charge charge) {
         Snapshot latest = history.latest(name).snapshot();
+        if (isOfFormerTenant(latest)) {
+            throw name.notFound();
+        }
         long from = cursor == null ? latest.version() : Page.numbers(cursor, 1)[0];
         charge.awaitInTurn(COMMIT_BYTES * Math.min(limit, latest.version()));
         return History.unlessExpired(() -> {
             List<Committed> commits = new ArrayList<>();
             Snapshot snapshot = history.find(latest, from);
-            while (snapshot != null && commits.size() < limit) {
+            while (snapshot != null && !isOfFormerTenant(snapshot)) {
+                if (commits.size() == limit) {
+                    return new Page<>(commits, Page.cursor(snapshot.version()));
+                }
                 commits.add(new Committed(snapshot.version(), snapshot.commit()));
                 snapshot = history.find(snapshot, snapshot.version() - 1);
             }
-            return new Page<>(commits, snapshot == null ? null : Page.cursor(snapshot.version()));
+            return new Page<>(commits, null);
         });
+    }
+
+    /** All that a tenant's deletion leaves of a table is a purged drop that has no settings to bring back. */
+    private boolean isOfFormerTenant(Snapshot snapshot) {
+        return snapshot.commit().kind() == Commit.Kind.DROP
+                && snapshot.commit().revision() < 0
+                && node.snapshots().withBase(snapshot).base().content() instanceof Base.Dropped(byte[] settings)
+                && settings.length == 0;
     }
 
     /** The changes after a version, in order. If there are none yet, waits for some. */

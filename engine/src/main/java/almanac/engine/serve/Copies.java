@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.access.Tenant;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
@@ -289,6 +290,11 @@ public final class Copies {
         if (copy == null) {
             return null;
         }
+        if (wanted == null || isOfFormerTenant(copy)) {
+            TableView last = copy.view;
+            noteAnswered(name, last == null ? 0 : last.version());
+            copy.discard();
+        }
         copy.wanted = wanted;
         if (!behind.add(copy)) {
             return null;
@@ -297,8 +303,13 @@ public final class Copies {
         return copy;
     }
 
+    /** A mirror that lags may jump over a tenant's deletion, straight to the tables of the next one with that name. */
+    private boolean isOfFormerTenant(Copy copy) {
+        return copy.wanted != null && copy.wanted.generation() < Tenant.generation(node.catalog(), copy.name.tenant());
+    }
+
     private void carryOn(Copy copy) {
-        if (!copy.damaged && copy.wanted != null && copy.wanted.generation() == copy.generation) {
+        if (!copy.discarded && copy.wanted != null && copy.wanted.generation() == copy.generation) {
             // Nothing is left that waits.
             catchUp(copy);
         } else {
@@ -320,16 +331,15 @@ public final class Copies {
     private void catchUp(Copy copy) {
         for (Versioned<Pointer> target = copy.wanted; ; target = copy.wanted) {
             if (target == null) {
-                TableView last = copy.view;
                 copies.remove(copy.name);
                 lostSinceMillis.remove(copy);
                 node.scheduler().troubles().ended(PROPAGATE, copy.name);
-                noteAnswered(copy.name, Math.max(copy.relayedVersion, last == null ? 0 : last.version()));
+                noteAnswered(copy.name, copy.relayedVersion);
                 unload(copy);
                 break;
             }
-            if (copy.damaged) {
-                copy.damaged = false;
+            if (copy.discarded) {
+                copy.discarded = false;
                 unload(copy);
             }
             if (target.generation() == copy.generation) {
@@ -411,8 +421,7 @@ public final class Copies {
                 LOG.warn("A file of the copy of {} is damaged, and will be fetched again", name);
                 // A file that stays open for its staging would come back unverified.
                 staged.drop(name);
-                copy.damaged = true;
-                copy.view = null;
+                copy.discard();
                 follow(name);
             }
         }

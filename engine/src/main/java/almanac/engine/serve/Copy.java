@@ -47,8 +47,8 @@ final class Copy {
     /** What it holds of the node's open row sets. */
     @Nullable
     IndexedRows rows;
-    /** A read has met damage, and the workflow has yet to drop the files. */
-    boolean damaged;
+    /** Nothing that it holds or is loading may be shown, and the workflow has yet to drop the files. */
+    boolean discarded;
 
     /** Its next files didn't all fit on the disk, so it keeps none of them until they do. */
     boolean outgrewDisk;
@@ -67,5 +67,11 @@ final class Copy {
 
     Copy(TableName name) {
         this.name = name;
+    }
+
+    /** Stops answering at once, also from what a running load brings. The next load starts from nothing. */
+    void discard() {
+        discarded = true;
+        view = null;
     }
 }

@@ -6,6 +6,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
+import almanac.engine.access.Tenant;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.HeavyCalls;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class OtherCopies {
     private final Lookups.Lookup lookup;
     private final Allowance allowance;
     private final Charge charge;
+    private final long tenantGeneration;
     /** The most telling of the reasons that copies gave. */
     private @Nullable AlmanacException refusal;
 
@@ -44,6 +46,7 @@ final class OtherCopies {
         this.lookup = lookup;
         this.allowance = allowance;
         this.charge = allowance.charge;
+        this.tenantGeneration = Tenant.generation(node.catalog(), lookup.table().tenant());
     }
 
     /**
@@ -174,6 +177,7 @@ final class OtherCopies {
     }
 
     private Relayed relayed(long waitMillis, int room) {
-        return new Relayed(lookup.table(), lookup.keys(), lookup.minVersion(), Math.max(0, waitMillis), room);
+        return new Relayed(
+                lookup.table(), tenantGeneration, lookup.keys(), lookup.minVersion(), Math.max(0, waitMillis), room);
     }
 }

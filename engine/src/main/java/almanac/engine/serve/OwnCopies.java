@@ -7,8 +7,10 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.access.Tenant;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.catalog.Catalog;
 import almanac.engine.port.DiskWaits;
 import almanac.format.CorruptFileException;
 import almanac.format.Keys;
@@ -85,9 +87,13 @@ final class OwnCopies {
         Charge charge = budget.open(lookup.table().tenant());
         try {
             Lookups.chargeTask(charge, lookup.keys());
+            long waitEndMillis = node.nowMillis() + lookup.waitMillis();
+            awaitTenant(lookup);
             if (lookup.mostBytes() <= Limits.LIGHT_BYTES) {
-                Answer light = awaitLight(
-                        lookup.table(), lookup.keys(), lookup.minVersion(), lookup.waitMillis(), lookup.mostBytes());
+                long waitMillis = Math.max(0, waitEndMillis - node.nowMillis());
+                Answer light =
+                        awaitLight(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, lookup.mostBytes());
+                refuseFormerTenant(lookup);
                 return new Relayed.Reply(light, 0, null, charge);
             }
             long[] needed = {0};
@@ -98,6 +104,7 @@ final class OwnCopies {
                 }
                 return bytes <= lookup.mostBytes();
             });
+            refuseFormerTenant(lookup);
             if (heavy == null || needed[0] <= Parcels.PIECE_BYTES) {
                 return new Relayed.Reply(heavy, needed[0], null, charge);
             }
@@ -109,6 +116,21 @@ final class OwnCopies {
         } catch (RuntimeException | Error e) {
             charge.close();
             throw e;
+        }
+    }
+
+    /** Until this mirror has the asker's tenant, the copy may be of an earlier one with that name. */
+    private void awaitTenant(Relayed lookup) {
+        Catalog catalog = node.catalog();
+        if (!catalog.awaitUntil(() -> catalog.revision() >= lookup.tenantGeneration(), lookup.waitMillis())) {
+            throw noCopy(lookup.table());
+        }
+    }
+
+    /** Once the rows are read, since the tenant may be made again while a lookup waits. */
+    private void refuseFormerTenant(Relayed lookup) {
+        if (Tenant.isMadeAgainSince(node.catalog(), lookup.table().tenant(), lookup.tenantGeneration())) {
+            throw noCopy(lookup.table());
         }
     }
 

@@ -185,13 +185,12 @@ final class PropagationWorkflow {
         for (Layer layer : layers) {
             open.add(OpenLayer.of(layer, file -> requireNonNull(files.get(file))));
         }
-        TableView last = copy.view;
-        return new TableView(table.version(), table.schema(), last != null ? last.hash() : table.hash(), open, rows);
+        return new TableView(table.version(), table.schema(), table.hash(), open, rows);
     }
 
     private void publish(Table table, TableView view, Map<FileRef, KeyedFile> files) {
         Map<FileRef, KeyedFile> before = copy.files;
-        copy.view = copy.damaged ? null : view;
+        copy.view = copy.discarded ? null : view;
         copy.files = Map.copyOf(files);
         copy.base = table.base();
         copy.baseFile = table.snapshot().base();

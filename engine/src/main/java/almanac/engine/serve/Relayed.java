@@ -9,9 +9,14 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import org.jspecify.annotations.Nullable;
 
-/** A lookup that is sent to a copy, by a node that has room for {@code mostBytes} of rows. */
+/**
+ * A lookup that is sent to a copy, by a node that has room for {@code mostBytes} of rows.
+ *
+ * @param tenantGeneration that of the tenant's record on the asking node, which checked the token
+ */
 @JsonTypeName("lookup")
-public record Relayed(TableName table, Keys keys, long minVersion, long waitMillis, int mostBytes)
+public record Relayed(
+        TableName table, long tenantGeneration, Keys keys, long minVersion, long waitMillis, int mostBytes)
         implements Call<Relayed.Reply>, Weighed {
     /**
      * @param answer null if the rows are more than the asking node has room for

@@ -22,7 +22,10 @@ final class Cluster {
     final Life outside;
 
     final World world;
-    final Settings settings;
+
+    /** Nodes take them in when they start. */
+    Settings settings;
+
     final int rowsPerChunk;
     final Network network;
     final FakePointers pointers;

@@ -1,0 +1,219 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.Settings;
+import almanac.engine.access.Grant;
+import almanac.engine.admit.Charge;
+import almanac.engine.history.Reads;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.format.Keys;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A name is used again, or given up, while a copy of what had it is behind. */
+class FormerTablesTest {
+    private static final String TENANT = TABLE.tenant();
+
+    @Test
+    void copyThatMissedTheDeletionOfItsTenantShowsTheNextOneNothing() {
+        Scene.largeForADay(scene -> {
+            Machine away = withOldRows(scene);
+            scene.isolate(away);
+            String token = makeTenantAgain(scene);
+            scene.replace("", file(40, "new"));
+            Network.Hold downloads = holdDownloads(scene, away);
+            scene.reconnect(away);
+            awaitToken(scene, away, token);
+
+            assertThat(Scene.copy(away, "k0")).isNull();
+            assertThat(lookUp(scene, away).rows().cells(0)).containsExactly("new");
+            downloads.release();
+            awaitValue(scene, away, "new");
+        });
+    }
+
+    @Test
+    void loadThatOutlastsItsTenantIsNeverShown() {
+        Scene.largeForADay(scene -> {
+            Machine slow = withOldRows(scene);
+            Network.Hold oldFiles = holdDownloads(scene, slow);
+            scene.replace("", file(50, "old too"));
+            scene.outside.sleep(100);
+            oldFiles.stop();
+            String token = makeTenantAgain(scene);
+            scene.replace("", file(40, "new"));
+            awaitToken(scene, slow, token);
+
+            oldFiles.release();
+            awaitValue(scene, slow, "new");
+        });
+    }
+
+    @Test
+    void holderThatMissedTheDeletionOfItsTenantAnswersNoNodeThatKnowsOfIt() {
+        Scene.largeForADay(scene -> {
+            Machine behind = withOldRows(scene);
+            scene.network.cut(behind.id, Network.POINTER);
+            scene.network.cut(Network.POINTER, behind.id);
+            makeTenantAgain(scene);
+            scene.replace("", file(40, "new"));
+            scene.cluster.machine("serve-2").crash();
+            scene.cluster.machine("serve-3").crash();
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, scene.front));
+        });
+    }
+
+    @Test
+    void nodeThatMissedTheDeletionOfATenantGetsNoRowsOfTheNextOne() {
+        Scene.largeForADay(scene -> {
+            withOldRows(scene);
+            Machine behind = scene.cluster.machine("build-2");
+            assertThat(lookUp(scene, behind).rows().cells(0)).containsExactly("old");
+            scene.network.holdReplies(
+                    starting("feed").and(message -> message.from().equals(behind.id)));
+            makeTenantAgain(scene);
+            scene.send(scene.upload(TABLE, "", file(1, "new")));
+            scene.outside.sleep(1000);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, behind));
+        });
+    }
+
+    @Test
+    void historyOfATenantThatIsMadeAgainStartsWithItsOwnCommits() {
+        Scene.largeForADay(scene -> {
+            withOldRows(scene);
+            scene.drop();
+            makeTenantAgain(scene);
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> versionsInHistory(scene));
+
+            long version = scene.replace("", file(40, "new")).version();
+            assertThat(versionsInHistory(scene)).containsExactly(version);
+        });
+    }
+
+    @Test
+    void copyThatIsLoadingEndsWithItsTable() {
+        Scene.largeForADay(scene -> {
+            Machine slow = withOldRows(scene);
+            holdDownloads(scene, slow);
+            scene.replace("", file(50, "next"));
+            scene.drop();
+            Lookups.Lookup withToken = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 3, 0);
+            scene.outside.await(slow.serve(engine -> {
+                engine.node().catalog().sync();
+                return true;
+            }));
+
+            assertThat(Scene.copy(slow, "k0")).isNull();
+            assertRefused(
+                    ErrorCode.TABLE_NOT_FOUND,
+                    () -> scene.outside.await(slow.serve(engine -> Readers.lookUp(engine, withToken))));
+        });
+    }
+
+    @Test
+    void copyFindsEveryRowOfATableThatWasSalvagedUnderAnotherSeed() {
+        Scene.large(scene -> {
+            Machine away = withOldRows(scene);
+            scene.isolate(away);
+            scene.cluster.objects.lose(
+                    scene.call(engine -> engine.node().pointer(TABLE).get().snapshot()));
+            scene.cluster.settings = withAnotherSeed(scene.cluster.settings);
+            List<Machine> others = scene.cluster.machines.stream()
+                    .filter(machine -> !machine.equals(away))
+                    .toList();
+            others.forEach(Machine::crash);
+            others.forEach(Machine::start);
+            scene.outside.sleep(3000);
+            long version =
+                    scene.replace("overwrite_edits=true", file(40, "new")).version();
+            scene.reconnect(away);
+
+            Keys all = Keys.of(IntStream.range(0, 40).mapToObj(row -> "k" + row).toList());
+            scene.cluster.within(
+                    10_000, "it catches up", () -> away.engine.lookups().tryHere(TABLE, all, version) != null);
+            Answer answer = away.engine.lookups().tryHere(TABLE, all, version);
+            assertThat(IntStream.range(0, 40)).allMatch(answer.rows()::found);
+        });
+    }
+
+    /** Returns a holder. */
+    private static Machine withOldRows(Scene scene) {
+        Machine holder = scene.cluster.machine("serve-1");
+        scene.call(engine -> {
+            engine.tenants().create(TENANT);
+            return true;
+        });
+        scene.replace("", file(40, "old"));
+        scene.awaitCopy(holder);
+        scene.auditor.stop();
+        return holder;
+    }
+
+    /** Returns a token of the new one. */
+    private static String makeTenantAgain(Scene scene) {
+        return scene.call(engine -> {
+            engine.tenantRemoval().delete(TENANT, new Caller("", "delete"));
+            engine.tenants().create(TENANT);
+            return engine.tokens()
+                    .issue(TENANT, Grant.Access.READ, null, "token", "salt")
+                    .token();
+        });
+    }
+
+    private static Network.Hold holdDownloads(Scene scene, Machine machine) {
+        return scene.network.holdRequests(
+                starting("stream").and(message -> message.from().equals(machine.id)));
+    }
+
+    private static void awaitToken(Scene scene, Machine machine, String token) {
+        scene.cluster.within(
+                10_000, "it knows the token", () -> machine.engine.tokens().recognize(token) != null);
+    }
+
+    /** Until then the copy must have no answer at all. */
+    private static void awaitValue(Scene scene, Machine machine, String value) {
+        scene.cluster.within(60_000, "the copy answers", () -> Scene.copy(machine, "k0") != null);
+        assertThat(Scene.copy(machine, "k0").rows().cells(0)).containsExactly(value);
+    }
+
+    private static Answer lookUp(Scene scene, Machine machine) {
+        Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), 0, 2000);
+        return scene.outside.await(machine.serve(engine -> Readers.lookUp(engine, lookup)));
+    }
+
+    private static List<Long> versionsInHistory(Scene scene) {
+        return scene.call(engine -> {
+            try (Charge charge = engine.budget().open(TENANT)) {
+                return engine.reads().commits(TABLE, null, 10, charge).items().stream()
+                        .map(Reads.Committed::version)
+                        .toList();
+            }
+        });
+    }
+
+    private static Settings withAnotherSeed(Settings was) {
+        return new Settings(
+                was.seed() + 1,
+                was.historyMillis(),
+                was.idempotencyMillis(),
+                was.uploadIdleMillis(),
+                was.pastUploads(),
+                was.cacheBytes(),
+                was.sizes(),
+                was.tenantLimits(),
+                was.defaultCopies(),
+                was.defaultOnClash());
+    }
+}
