@@ -2,12 +2,15 @@ package almanac.cli.api;
 
 import static java.net.http.HttpRequest.BodyPublishers.noBody;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.Almanac;
 import almanac.client.ClientOptions;
 import almanac.client.Table;
 import almanac.client.WriteOptions;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,6 +52,26 @@ class ProxyTest extends ApiContract {
             assertThat(proxied.send(client, "GET", tenant + "/tables/large/export", noBody())
                             .text())
                     .hasSameSizeAs(large);
+        }
+    }
+
+    @Test
+    void shippedConfigurationRefusesAnExportOverHttp10(@TempDir Path folder) throws Exception {
+        try (Nginx nginx = Nginx.before(http.node(), folder, shipped -> shipped)) {
+            assertThat(overHttp10(nginx, table + "/export?version=1"))
+                    .startsWith("HTTP/1.1 400")
+                    .contains("invalid_request", "proxy_http_version");
+            assertThat(overHttp10(nginx, table + "/rows/export")).contains("row_not_found");
+        }
+    }
+
+    private String overHttp10(Nginx nginx, String path) throws IOException {
+        try (Socket socket = nginx.trust()
+                .getSocketFactory()
+                .createSocket(nginx.url().getHost(), nginx.url().getPort())) {
+            String request = "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer " + http.token() + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
 
