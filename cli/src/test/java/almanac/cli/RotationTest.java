@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,8 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RotationTest {
+    private static final String GO_ON = "HTTP/1.1 100 Continue\r\n\r\n";
+
     @Test
     void secretsAreReplacedWhileEditsGoOnAndTheOldOnesAreRefused(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
@@ -55,7 +60,12 @@ class RotationTest {
 
             // As if an earlier run had been interrupted.
             config.adminTokenFile().offerNew();
-            almanac.ok("cluster rotate admin-token --dir prod");
+            try (Socket issue = begin(worker, config.adminToken(), "tokens");
+                    Socket upload = begin(worker, config.adminToken(), "tables/prices/replace")) {
+                almanac.ok("cluster rotate admin-token --dir prod");
+                assertThat(finish(issue, "{\"access\":\"write\"}")).startsWith("HTTP/1.1 401");
+                assertThat(finish(upload, "k,v\na,late\n")).startsWith("HTTP/1.1 401");
+            }
             almanac.ok("cluster rotate secret --dir prod");
 
             rotating.set(false);
@@ -71,6 +81,24 @@ class RotationTest {
         } finally {
             cluster.retire();
         }
+    }
+
+    /** Returns once the node has accepted the token, and asks for the body. */
+    private static Socket begin(NodeConfig node, String token, String path) throws IOException {
+        Socket socket = new Socket(node.host(), node.url().getPort());
+        String head = "POST /v1/tenants/acme/%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n".formatted(path, token)
+                + "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n";
+        socket.getOutputStream().write(head.getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(GO_ON.length()))
+                .asString(UTF_8)
+                .isEqualTo(GO_ON);
+        return socket;
+    }
+
+    private static String finish(Socket socket, String body) throws IOException {
+        socket.getOutputStream()
+                .write("%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body).getBytes(UTF_8));
+        return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
 
     private static int statusOfCall(NodeConfig node, String secret) {

@@ -129,6 +129,32 @@ class OperatorsTest extends ApiContract {
     }
 
     @Test
+    void auditLineHoldsNoTokenOrKeyThatWasSentInTheWrongPlace() throws Exception {
+        String secret = http.token();
+        admin.delete(tenant + "/tokens/" + secret).fails(404, "not_found");
+        admin.delete(tenant + "/tables/" + admin.token()).fails(404, "table_not_found");
+        http.post(table + "/replace?access_token=" + secret, PRICES).fails(400, "unknown_option");
+        http.post(table + "/replace?key=" + secret.replace("a", "%61"), PRICES);
+        http.delete(table + "?key=private").fails(400, "unknown_option");
+
+        List<JsonNode> lines = auditLinesWith(tenant + "/t");
+        while (lines.size() < 6) {
+            Thread.sleep(50);
+            lines = auditLinesWith(tenant + "/t");
+        }
+        String id = http.get("/v1/whoami").ok().required("token").asString();
+        assertThat(lines)
+                .map(line -> line.required("request").asString())
+                .containsExactlyInAnyOrder(
+                        "POST " + tenant + "/tokens",
+                        "DELETE " + tenant + "/tokens/alm_" + id + "_...",
+                        "DELETE " + tenant + "/tables/...",
+                        "POST " + table + "/replace?...",
+                        "POST " + table + "/replace?key=alm_" + id + "_...",
+                        "DELETE " + table + "?...");
+    }
+
+    @Test
     void everyMetricHasHelpAndTheStatusNamesTheRelease() {
         replace("", PRICES).ok();
         for (var node : cluster.config().nodes()) {

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class Tokens {
     private static final int SECRET_CHARS = 48;
     private static final int NAME_CHARS = 100;
     private static final int TOKENS_PER_SWAP = 500;
+
+    /** Also most of one, as when it was copied badly. */
+    private static final Pattern SECRET = Pattern.compile("\\p{XDigit}{" + (SECRET_CHARS - 8) + ",}");
 
     public record Issued(String id, String token) {}
 
@@ -83,6 +87,19 @@ public final class Tokens {
         }
         Token known = catalog.get(Token.FAMILY, grant.token());
         return known == null || known.works();
+    }
+
+    /** For a request that has waited since its token was recognised; any thread. */
+    public void requireStillHolds(Grant grant) {
+        if (!stillHolds(grant)) {
+            throw ErrorCode.UNAUTHORIZED.because(
+                    "The token was revoked or replaced while the request was under way. Send it again with a valid one.");
+        }
+    }
+
+    /** Hides whatever in a text may be a token or the cluster's secret. An issued token keeps its id. */
+    public static String withoutSecrets(String text) {
+        return SECRET.matcher(text).replaceAll("...");
     }
 
     /** The name that a token was given, be it revoked since, or else its id; any thread. */
@@ -241,7 +258,7 @@ public final class Tokens {
 
     private static AlmanacException notFound(String id) {
         return ErrorCode.NOT_FOUND.because(
-                "There is no token with the id " + Problem.quote(id) + " here. List them to see.");
+                "There is no token with the id " + Problem.quote(withoutSecrets(id)) + " here. List them to see.");
     }
 
     private static String hashOf(String text, int chars) {

@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import static java.util.Objects.requireNonNullElse;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.access.Grant;
 import almanac.engine.access.Tokens;
 import almanac.server.net.PeerNetwork;
@@ -9,6 +10,8 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.json.JsonFactory;
@@ -31,6 +34,7 @@ final class AuditLog {
             .build());
 
     private static final Pattern UNAUDITED = Pattern.compile(".*/(row|rows|edits|lookup|parts|braids)(/.*)?");
+    private static final String HIDDEN = "...";
     private static final List<String> RESULTS = List.of("id", "upload", "version", "rows", "resumed");
 
     private final Tokens tokens;
@@ -47,16 +51,18 @@ final class AuditLog {
                 && !UNAUDITED.matcher(route.path()).matches();
     }
 
-    void note(HttpServerRequest request, Grant grant, Reply reply) {
+    void note(Exchange exchange, Reply reply) {
         if (reply.status() == Reply.STREAMED.status()) {
             return;
         }
+        HttpServerRequest request = exchange.request;
+        Grant grant = exchange.grant();
         String passedOn = network.isFromNode(request) ? request.getHeader(CLIENT_HEADER) : null;
         ObjectNode line = JSON.createObjectNode()
-                .put("request", request.method() + " " + request.uri())
+                .put("request", request.method() + " " + pathOf(exchange) + queryOf(exchange))
                 .put("status", reply.status())
                 .put("token", grant.token())
-                .put("token_name", tokens.nameOf(grant.token()))
+                .put("token_name", Tokens.withoutSecrets(tokens.nameOf(grant.token())))
                 .put("client", requireNonNullElse(passedOn, clientOf(request)));
         JsonNode body = JSON.readTree(reply.body(), 0, reply.length());
         if (body.has("error")) {
@@ -69,6 +75,38 @@ final class AuditLog {
                     .forEach(field -> line.set(field, body.get(field)));
         }
         LOG.info("{}", line);
+    }
+
+    private String pathOf(Exchange exchange) {
+        return exchange.segments.stream().map(this::shown).collect(Collectors.joining("/", "/", ""));
+    }
+
+    /** An option that the route doesn't take may hold anything, such as a row's key. */
+    private String queryOf(Exchange exchange) {
+        String query = exchange.request.query();
+        List<String> known = exchange.entry().route().options();
+        return query == null
+                ? ""
+                : Stream.of(query.split("&"))
+                        .map(option -> option.split("=", 2))
+                        .map(pair ->
+                                pair.length == 2 && known.contains(pair[0]) ? pair[0] + "=" + shown(pair[1]) : HIDDEN)
+                        .collect(Collectors.joining("&", "?", ""));
+    }
+
+    /** A part of a URL as it was sent, unless it holds a secret. */
+    private String shown(String encoded) {
+        try {
+            String text = StrictText.percentDecoded(encoded);
+            String masked = Tokens.withoutSecrets(text);
+            if (!masked.equals(text)) {
+                return masked;
+            }
+            // An operator may have written an admin token of any shape.
+            return tokens.recognize(text) == null ? encoded : HIDDEN;
+        } catch (AlmanacException _) {
+            return HIDDEN;
+        }
     }
 
     static String clientOf(HttpServerRequest request) {

@@ -1,6 +1,7 @@
 package almanac.server.http;
 
 import almanac.engine.Engine;
+import almanac.engine.access.Tokens;
 import almanac.engine.admit.Budget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +31,10 @@ final class Capacity {
     /** How long a client may keep a request waiting for its body. */
     long stallMillis() {
         return stallMillis;
+    }
+
+    Tokens tokens() {
+        return engine.tokens();
     }
 
     Budget budget() {

@@ -109,6 +109,10 @@ final class Exchange {
         return entry != null && entry.isAudited() && grant != null;
     }
 
+    Routes.Entry entry() {
+        return requireNonNull(entry);
+    }
+
     String routeName() {
         return entry == null ? "unknown" : entry.name();
     }
@@ -141,6 +145,18 @@ final class Exchange {
 
     Grant grant() {
         return requireNonNull(grant);
+    }
+
+    /** Throws 401 if the token has been revoked or replaced since the head came. Never after a write. Any thread. */
+    void requireToken() {
+        capacity.tokens().requireStillHolds(grant());
+    }
+
+    /** What a read has found may be newer than the end of its token. A write's outcome is told whatever came since. */
+    void requireTokenIfRead() {
+        if (grant != null && entry != null && entry.route().isRead()) {
+            requireToken();
+        }
     }
 
     /** The decoded segment of the path that stands where the route has {@code variable}, braces included. */
@@ -186,10 +202,14 @@ final class Exchange {
     /** Reads the body as JSON. {@code handler} runs on the event loop if the body is small, and else on a worker. */
     CompletableFuture<Reply> withJson(Function<@Nullable Object, CompletableFuture<Reply>> handler) {
         BodyDigests digests = BodyDigests.of(request.headers());
+        Function<@Nullable Object, CompletableFuture<Reply>> checked = json -> {
+            requireToken();
+            return handler.apply(json);
+        };
         return JsonBody.read(this)
                 .thenCompose(body -> body.length() <= LIGHT_JSON_BYTES
-                        ? handler.apply(StrictJson.parse(digests.checked(body.join())))
-                        : capacity.run(() -> parseHeavy(body, digests, handler)).thenCompose(reply -> reply));
+                        ? checked.apply(StrictJson.parse(digests.checked(body.join())))
+                        : capacity.run(() -> parseHeavy(body, digests, checked)).thenCompose(reply -> reply));
     }
 
     private CompletableFuture<Reply> parseHeavy(
@@ -264,6 +284,7 @@ final class Exchange {
 
     /** Sends a slice of a streamed reply, and completes on the loop once the socket has taken it. */
     CompletableFuture<Void> write(byte[] bytes, int length) {
+        requireToken();
         CompletableFuture<Void> written = new CompletableFuture<>();
         Future.succeededFuture()
                 .compose(_ -> request.response().write(wrap(bytes, length)))

@@ -57,6 +57,8 @@ final class ExportStream implements Reads.Output {
         return CompletableFuture.supplyAsync(next, exchange.capacity.workers())
                 .thenComposeAsync(
                         bytes -> {
+                            // The head has the version and the columns.
+                            exchange.requireToken();
                             response();
                             return exchange.write(bytes, bytes.length);
                         },

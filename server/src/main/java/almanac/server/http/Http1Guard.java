@@ -1,5 +1,6 @@
 package almanac.server.http;
 
+import almanac.engine.admit.Budget;
 import almanac.server.net.IdleConnections;
 import almanac.server.net.PeerNetwork;
 import io.netty.channel.ChannelDuplexHandler;
@@ -7,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -24,6 +26,8 @@ import io.vertx.core.internal.net.NetSocketInternal;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.impl.tcp.NetServerImpl;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -31,16 +35,25 @@ import java.util.concurrent.TimeUnit;
  * Does two things for an HTTP/1 connection that Vert.x has no option for. It declines offers to upgrade to HTTP/2,
  * which java.net.http makes by default: Vert.x reads the body of such a request without back-pressure. And it closes a
  * connection whose client goes long without sending a whole request head, however its bytes trickle, or without reading
- * its reply. One that waits for the node stays open.
+ * its reply. One that waits for the node stays open. It also tells the {@link Backlog} of pipelined requests.
  */
 final class Http1Guard extends ChannelDuplexHandler {
+    /** About what a chunk of a body holds beside its bytes. */
+    private static final int CHUNK_BYTES = 128;
+
     private final ScheduledFuture<?> idleCheck;
+    private final Backlog backlog;
+
+    /** The sizes of the requests that wait behind the one in hand. Vert.x decodes all that one read brings. */
+    private final Deque<Long> waitingBytes = new ArrayDeque<>(0);
+
     private int unanswered;
     private boolean inBody;
     private boolean used;
     private long unsentBytes;
 
-    private Http1Guard(ChannelPipeline pipeline, long idleMillis) {
+    private Http1Guard(ChannelPipeline pipeline, long idleMillis, Budget budget) {
+        backlog = new Backlog(pipeline.channel(), budget, idleMillis);
         idleCheck = pipeline.channel()
                 .eventLoop()
                 .scheduleWithFixedDelay(() -> closeIfIdle(pipeline), idleMillis, idleMillis, TimeUnit.MILLISECONDS);
@@ -53,7 +66,12 @@ final class Http1Guard extends ChannelDuplexHandler {
      * That exists only once the HTTP server has listened, which it does for an instant on a spare port.
      */
     static Future<?> listen(
-            Vertx vertx, HttpServer server, HttpServerOptions options, long idleMillis, IdleConnections idle) {
+            Vertx vertx,
+            HttpServer server,
+            HttpServerOptions options,
+            long idleMillis,
+            IdleConnections idle,
+            Budget budget) {
         return server.listen(0, "127.0.0.1").compose(_ -> {
             TcpHttpServer unwrapped = (TcpHttpServer) ((HttpServerInternal) server).unwrap();
             Handler<NetSocket> setUpHttp = ((NetServerImpl) unwrapped.tcpServer()).connectHandler();
@@ -65,7 +83,7 @@ final class Http1Guard extends ChannelDuplexHandler {
                                         .pipeline();
                                 PeerNetwork.allowLargeReads(pipeline.channel(), options.getMaxChunkSize());
                                 setUpHttp.handle(socket);
-                                Http1Guard guard = new Http1Guard(pipeline, idleMillis);
+                                Http1Guard guard = new Http1Guard(pipeline, idleMillis, budget);
                                 idle.watch(pipeline.channel(), () -> guard.isIdle(pipeline));
                                 if (socket.isSsl()) {
                                     guard.join(pipeline);
@@ -84,7 +102,11 @@ final class Http1Guard extends ChannelDuplexHandler {
         return unanswered == 1 && inBody;
     }
 
+    /** Without a token nothing counts as work in hand, or an unfinished request would keep its connection for good. */
     private boolean isIdle(ChannelPipeline pipeline) {
+        if (backlog.isStranger()) {
+            return true;
+        }
         Http2ConnectionHandler http2 = pipeline.get(Http2ConnectionHandler.class);
         return http2 == null ? unanswered == 0 : http2.connection().numActiveStreams() == 0;
     }
@@ -125,10 +147,21 @@ final class Http1Guard extends ChannelDuplexHandler {
         used = true;
         if (message instanceof HttpRequest request) {
             request.headers().remove(HttpHeaderNames.UPGRADE);
-            unanswered++;
+            if (unanswered++ > 0) {
+                waitingBytes.add(0L);
+                holdForLast(Backlog.bytesOfHead(request.uri(), request.headers()));
+            }
+        }
+        if (message instanceof HttpContent chunk && !waitingBytes.isEmpty()) {
+            holdForLast(CHUNK_BYTES + chunk.content().readableBytes());
         }
         inBody = !(message instanceof LastHttpContent);
         context.fireChannelRead(message);
+    }
+
+    private void holdForLast(long bytes) {
+        waitingBytes.add(waitingBytes.removeLast() + bytes);
+        backlog.hold(bytes);
     }
 
     @Override
@@ -137,6 +170,7 @@ final class Http1Guard extends ChannelDuplexHandler {
                 message instanceof HttpResponse response && response.status().code() < 200;
         if (message instanceof LastHttpContent && !interim) {
             unanswered--;
+            backlog.hold(waitingBytes.isEmpty() ? 0 : -waitingBytes.remove());
         }
         used = true;
         context.write(message, promise);

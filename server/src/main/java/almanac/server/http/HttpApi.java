@@ -120,7 +120,8 @@ public final class HttpApi {
                     .requestHandler(request -> handle(request, context))
                     .invalidRequestHandler(request -> refuseMalformed(request, context))
                     .exceptionHandler(failure -> LOG.debug("A connection failed", failure));
-            return Http1Guard.listen(vertx, handlers, options, IDLE_STALLS * capacity.stallMillis(), idle);
+            return Http1Guard.listen(
+                    vertx, handlers, options, IDLE_STALLS * capacity.stallMillis(), idle, engine.budget());
         };
         vertx.deployVerticle(server, new DeploymentOptions().setInstances(loops))
                 .await();
@@ -139,6 +140,12 @@ public final class HttpApi {
     private void handle(HttpServerRequest request, Context context) {
         String path = requireNonNullElse(request.path(), "");
         if (path.startsWith("/internal/") && operations.handleInternal(request)) {
+            Backlog backlog = Backlog.of(request);
+            if (backlog.isStranger() && network.isFromNode(request)) {
+                backlog.belongsToNode();
+            } else if (!backlog.isOfNode()) {
+                backlog.holdWhileOpen(request);
+            }
             return;
         }
         Exchange exchange = new Exchange(request, context, capacity, Routes.split(path));
@@ -151,8 +158,19 @@ public final class HttpApi {
         }
         reply.whenComplete((result, failure) -> exchange.onLoop(() -> {
             requestsInHand.decrementAndGet();
-            finish(exchange, failure == null ? result : Reply.error(Failures.problemOf(failure)));
+            finish(exchange, permitted(exchange, failure == null ? result : Reply.error(Failures.problemOf(failure))));
         }));
+    }
+
+    private static Reply permitted(Exchange exchange, Reply reply) {
+        try {
+            if (reply.status() != Reply.STREAMED.status()) {
+                exchange.requireTokenIfRead();
+            }
+            return reply;
+        } catch (AlmanacException refusal) {
+            return Reply.error(refusal.problem());
+        }
     }
 
     private CompletableFuture<Reply> authenticate(Exchange exchange) {
@@ -165,7 +183,7 @@ public final class HttpApi {
         if (entry != null) {
             exchange.setRoute(entry);
             if (entry.route().guard() == Route.Guard.NONE) {
-                return entry.route().handler().apply(exchange);
+                return answerAnyone(exchange, entry.route());
             }
         }
         if (entry == null || !NodeRoutes.DIAGNOSES.contains(entry.route().path())) {
@@ -188,8 +206,18 @@ public final class HttpApi {
                 .thenComposeAsync(grant -> admit(exchange, entry, grant), exchange::onLoop);
     }
 
+    /** Never refused for lack of room, so that health checks pass under any load. */
+    private static CompletableFuture<Reply> answerAnyone(Exchange exchange, Route route) {
+        Backlog backlog = Backlog.of(exchange.request);
+        long bytes = Backlog.bytesOfHead(exchange.request.uri(), exchange.request.headers());
+        backlog.hold(bytes);
+        exchange.onReply(() -> backlog.hold(-bytes));
+        return route.handler().apply(exchange);
+    }
+
     private CompletableFuture<Reply> admit(Exchange exchange, Routes.@Nullable Entry entry, Grant grant) {
         exchange.setGrant(grant);
+        Backlog.of(exchange.request).belongsTo(requireNonNullElse(grant.tenant(), Budget.ALL_TENANTS));
         if (entry == null) {
             return completedFuture(routes.refusal(exchange.segments));
         }
@@ -234,8 +262,9 @@ public final class HttpApi {
 
     private void finish(Exchange exchange, Reply reply) {
         int status = exchange.finish(reply);
+        Backlog.of(exchange.request).holdWhileOpen(exchange.request);
         if (exchange.isAudited()) {
-            audit.note(exchange.request, exchange.grant(), reply);
+            audit.note(exchange, reply);
         }
         operations.observe(exchange.routeName(), status, System.nanoTime() - exchange.startNanos);
     }

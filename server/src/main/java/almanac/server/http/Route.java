@@ -46,6 +46,11 @@ record Route(
         return new Route(method, path, guard, List.of(), Place.HERE, handler);
     }
 
+    /** Whether it changes nothing. Lookups do so by POST. */
+    boolean isRead() {
+        return method.equals(HttpMethod.GET) || guard == Guard.READ || guard == Guard.ANY_TOKEN;
+    }
+
     Route taking(String... more) {
         List<String> all = Stream.concat(options.stream(), Stream.of(more)).toList();
         return new Route(method, path, guard, all, place, handler);

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** The web page and the OpenAPI file, from the class path. They need no token, and hold nobody's data. */
@@ -21,6 +22,9 @@ final class StaticFiles {
             "js", "text/javascript; charset=utf-8",
             "svg", "image/svg+xml",
             "json", Reply.JSON_TYPE);
+
+    /** One copy of each file, however many replies wait to be read. Only those that exist get in. */
+    private final Map<String, Reply> files = new ConcurrentHashMap<>();
 
     List<Route> routes() {
         return List.of(
@@ -37,8 +41,9 @@ final class StaticFiles {
                         exchange -> serve(exchange, "/", "openapi.json")));
     }
 
-    private static CompletableFuture<Reply> serve(Exchange exchange, String folder, String name) {
-        return CompletableFuture.supplyAsync(() -> read(folder, name), exchange.capacity.workers());
+    private CompletableFuture<Reply> serve(Exchange exchange, String folder, String name) {
+        return CompletableFuture.supplyAsync(
+                () -> files.computeIfAbsent(folder + name, _ -> read(folder, name)), exchange.capacity.workers());
     }
 
     private static Reply read(String folder, String name) {

@@ -109,6 +109,7 @@ final class StreamedBody implements Body {
     }
 
     private void add(Buffer received) {
+        failUnlessTokenHolds();
         if (failure != null) {
             return;
         }
@@ -142,7 +143,19 @@ final class StreamedBody implements Body {
         }
     }
 
+    /** A commit checks an issued token again, but can't tell which of the admin's began the upload. */
+    private void failUnlessTokenHolds() {
+        try {
+            if (failure == null) {
+                exchange.requireToken();
+            }
+        } catch (AlmanacException refusal) {
+            fail(refusal);
+        }
+    }
+
     private void end() {
+        failUnlessTokenHolds();
         ended = true;
         takeWhatThereIs();
         if (whole != null && !asked && failure == null && ready.size() == 1) {

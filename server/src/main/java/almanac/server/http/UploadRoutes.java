@@ -238,7 +238,13 @@ final class UploadRoutes {
     }
 
     private static CompletableFuture<Reply> result(Exchange exchange, Supplier<UploadResult> upload) {
-        return exchange.run(upload, result -> Reply.json(UploadReplies.result(result)));
+        return exchange.run(upload, result -> {
+            if (result.preview() != null) {
+                // A dry run is a read.
+                exchange.requireToken();
+            }
+            return Reply.json(UploadReplies.result(result));
+        });
     }
 
     private static long id(Exchange exchange) {

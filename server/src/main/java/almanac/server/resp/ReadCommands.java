@@ -55,13 +55,16 @@ final class ReadCommands {
             }
         }
         List<String> fields = form.hasFields() ? fields(command) : List.of();
-        reads.commands.add(new Read(asker, form, session.isResp3(), minVersion, fields, firstKey, reads.keyCount()));
+        reads.commands.add(
+                new Read(asker, grant, form, session.isResp3(), minVersion, fields, firstKey, reads.keyCount()));
     }
 
     /** Runs the only command of these. Writes its reply and returns null, or returns what is still to come of it. */
     Session.@Nullable Later runAlone(Reads reads, long waitMillis, long sinceNanos) {
         Read read = reads.commands.getFirst();
         reads.probe(engine.lookups());
+        // It may have been put off, and may now wait. Rows that are newer than the token's end must not leave.
+        engine.tokens().requireStillHolds(read.grant());
         boolean settled = reads.isSettled(read);
         int[] next = {0};
         BooleanSupplier steps = () -> {
@@ -86,7 +89,11 @@ final class ReadCommands {
             }
         }
         CompletableFuture<Void> all = CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new));
-        return new Session.Later(all.thenApply(_ -> steps), reads.keyCount(), isLarge, charge);
+        CompletableFuture<BooleanSupplier> reply = all.thenApply(_ -> {
+            engine.tokens().requireStillHolds(read.grant());
+            return steps;
+        });
+        return new Session.Later(reply, reads.keyCount(), isLarge, charge);
     }
 
     private CompletableFuture<?> ask(Part part, Lookups.Lookup lookup, Allowance allowance) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.Limits;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.access.Grant;
 import almanac.engine.serve.Answer;
 import almanac.engine.serve.Lookups;
 import almanac.format.Keys;
@@ -23,6 +24,7 @@ final class Reads {
     /** One command. Its keys are those from {@code firstKey} up to {@code endKey}. */
     record Read(
             RespConnection asker,
+            Grant grant,
             Form form,
             boolean resp3,
             long minVersion,
@@ -203,8 +205,8 @@ final class Reads {
                 lookups.giveBack(requireNonNull(part.table.name), 1);
             }
         }
-        alone.commands.add(
-                new Read(read.asker(), read.form(), read.resp3(), read.minVersion(), read.fields(), 0, keys));
+        alone.commands.add(new Read(
+                read.asker(), read.grant(), read.form(), read.resp3(), read.minVersion(), read.fields(), 0, keys));
         alone.closeParts();
         return alone;
     }
