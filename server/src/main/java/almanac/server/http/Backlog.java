@@ -68,7 +68,7 @@ final class Backlog extends ChannelDuplexHandler {
 
     /** About the memory of a request's head. */
     static long bytesOfHead(@Nullable String uri, Iterable<Map.Entry<String, String>> headers) {
-        long bytes = HEAD_BYTES + (uri == null ? 0 : uri.length());
+        long bytes = (long) HEAD_BYTES + (uri == null ? 0 : uri.length());
         for (Map.Entry<String, String> header : headers) {
             bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
         }
