@@ -37,6 +37,11 @@ record Exchange(Request request, int status, JsonNode reply) {
         }
     }
 
+    /** Leaves out a field of the reply that is new each time. */
+    Exchange without(String field) {
+        return new Exchange(request, status, reply.deepCopy().asObject().without(field));
+    }
+
     /** A later release may add fields to the reply. */
     void assertRepeatsOn(ClusterConfig cluster, Set<String> fieldsThatVary) throws IOException, InterruptedException {
         Exchange again = request.sendTo(cluster);

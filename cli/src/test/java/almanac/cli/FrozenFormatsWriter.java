@@ -60,6 +60,13 @@ class FrozenFormatsWriter {
     private static final String WIDE = ACME + "/tables/wide";
     private static final String DROPPED = ACME + "/tables/dropped";
     private static final String HOSTS = "/v1/tenants/other/tables/hosts";
+    private static final String LARGE = ACME + "/tables/large";
+    private static final String NOTED = ACME + "/tables/noted";
+    private static final String PURGED = ACME + "/tables/purged";
+    private static final String PORTS = ACME + "/tables/ports";
+    private static final String NEW = ACME + "/tables/new";
+    private static final int LARGE_ROWS = 3600;
+    private static final int LARGE_BYTES = 10_000;
     private static final int WIDE_ROWS = 300;
     private static final int WIDE_BYTES = 4000;
 
@@ -69,6 +76,8 @@ class FrozenFormatsWriter {
     private final List<String> uploads = new ArrayList<>();
     private final List<String> tokens = new ArrayList<>();
     private ClusterConfig config;
+    private String openOnLarge;
+    private String openOnNew;
     private int writes;
 
     @Test
@@ -84,10 +93,13 @@ class FrozenFormatsWriter {
             writeAccess();
             writeSmallTables();
             writeWideTable();
+            writeLargeTable();
+            writeNotes();
             // A restart puts all this in the pointer's snapshot, and leaves the packs to be folded.
             cluster.down();
             cluster.up();
             awaitObjects("segment/");
+            writePurgedTable();
             String open = writeTheLatest();
             almanac.ok("backup frozen/backups --dir cluster");
             addRareRecords();
@@ -110,7 +122,7 @@ class FrozenFormatsWriter {
         try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
             FrozenFormatsTest.copy(frozen, zip.getPath("/"));
         }
-        assertThat(Files.size(archive)).isLessThan(300_000);
+        assertThat(Files.size(archive)).isLessThan(1_500_000);
     }
 
     private void writeAccess() throws Exception {
@@ -145,7 +157,7 @@ class FrozenFormatsWriter {
                 racing + "/parts/1",
                 "sku,name,price\na,Apple,1\nb,Bread,7\nc,\"Corn, sweet\",8\nd,Dates,4\nключ,Clé,5\n");
         JsonNode counts = write("POST", racing + "/commit", "{'parts':1}");
-        assertThat(List.of("rebased_edits", "kept_edits", "overwritten_edits"))
+        assertThat(List.of("rebased_edits", "kept_edits", "clashes"))
                 .allMatch(count -> counts.required(count).asInt() > 0);
         uploads.add(racing);
 
@@ -178,10 +190,59 @@ class FrozenFormatsWriter {
         replace(WIDE, "", wideFile("new"));
     }
 
+    /** Row files, with one difference from a replace and one from a merge, and edits on top. */
+    private void writeLargeTable() throws Exception {
+        send("POST", LARGE + "/replace", largeFile("old", LARGE_ROWS));
+        write("PATCH", LARGE + "/rows/k1", "{'label':'patched'}");
+        write("DELETE", LARGE + "/rows/k2", "");
+        JsonNode night = send("POST", LARGE + "/replace", largeFile("new", LARGE_ROWS - 3));
+        assertThat(night.required("removed").asInt()).isEqualTo(3);
+        write(
+                "POST",
+                LARGE + "/merge?delete_column=gone",
+                "id,label,text,gone\nk3,merged,m,\nk4,,,true\nextra,merged,m,\n");
+    }
+
+    /** Each row's edit has another past: agreed, clashed, standing, and deletions that files had once and twice. */
+    private void writeNotes() throws Exception {
+        replace(NOTED, "", "k,v\nagreed,1\nclashed,1\nstands,1\ntwice,1\nonce,1\n");
+        send("PATCH", NOTED, "{'settle_hours':0}");
+        for (String key : List.of("agreed", "clashed", "stands")) {
+            write("PATCH", NOTED + "/rows/" + key, "{'v':'2'}");
+        }
+        write("DELETE", NOTED + "/rows/twice", "");
+        replace(NOTED, "", "k,v\nagreed,1\nclashed,1\nstands,1\ntwice,1\nonce,1\nother,1\n");
+        write("DELETE", NOTED + "/rows/once", "");
+        replace(NOTED, "", "k,v\nagreed,2\nclashed,3\nstands,1\ntwice,1\nonce,1\n");
+
+        replace(PORTS, "?key=proto&key=port&match=ignore_case", "proto,port,name\nTCP,443,https\nudp,53,dns\n");
+        write("PATCH", PORTS + "/rows/tcp,443", "{'name':'tls'}");
+    }
+
+    /** The purge expires the outcomes' history, so these writes are not sent again. */
+    private void writePurgedTable() throws Exception {
+        String file = "k,v\nerased,secret\npatched,1\nplain,1\n";
+        send("POST", PURGED + "/replace", file);
+        send("DELETE", PURGED + "/rows/erased", "");
+        send("PATCH", PURGED + "/rows/patched", "{'v':'2'}");
+        send("POST", PURGED + "/replace", file + "added,1\n");
+        send("POST", PURGED + "/purge", "");
+    }
+
     /** These stay in packs and in the pointer's log. Returns an upload that is left open. */
     private String writeTheLatest() throws Exception {
         write("PATCH", WIDE + "/rows/k1", "{'label':'patched'}");
         write("DELETE", WIDE + "/rows/new1", "");
+        openOnLarge = LARGE + "/uploads/"
+                + write("POST", LARGE + "/uploads", "").required("upload").asString();
+        send("PUT", openOnLarge + "/parts/1", largeFile("newest", LARGE_ROWS));
+        // A long header is an object of its own.
+        openOnNew = NEW + "/uploads/"
+                + send("POST", NEW + "/uploads", "").required("upload").asString();
+        String names = IntStream.range(0, 20)
+                .mapToObj(column -> "n".repeat(900) + column)
+                .collect(Collectors.joining(","));
+        send("PUT", openOnNew + "/parts/1", names + "\nk" + ",".repeat(19) + "\n");
         String open = PRICES + "/uploads/"
                 + write("POST", PRICES + "/uploads", "").required("upload").asString();
         send("PUT", open + "/parts/1", "sku,name,price\na,Apple,9\nb,Bread,7\nc,\"Corn, sweet\",8\n");
@@ -208,6 +269,13 @@ class FrozenFormatsWriter {
         }
         lasting.add(exchange("GET", DROPPED, "", "", "", 404));
         past.add(read(DROPPED + "/export?version=2"));
+        for (String table : List.of(NOTED, PURGED, PORTS)) {
+            lasting.addAll(List.of(read(table + "/export"), read(table + "/edits")));
+        }
+        lasting.addAll(List.of(read(LARGE), lookUpLarge()));
+        past.add(read(LARGE + "/history"));
+        past.add(exchange("POST", LARGE + "/history/lookup", "", "", "{'version':1,'keys':['k0','k2']}", 200));
+        past.add(exchange("GET", PURGED + "/export?version=1", "", "", "", 410));
         for (String table : List.of(PRICES, WIDE, HOSTS)) {
             long latest = read(table).reply().required("version").asLong();
             Exchange rows = read(table + "/rows?limit=10000");
@@ -239,6 +307,24 @@ class FrozenFormatsWriter {
         onward.add(exchange("PATCH", WIDE + "/rows/k2", "", "onward", "{'label':'later'}", 200));
         onward.add(read(WIDE + "/rows/k2?min_version="
                 + onward.getLast().reply().required("version").asLong()));
+        for (String file : List.of("k,v\nagreed,4\nclashed,3\nstands,1\n", "k,v\nagreed,5\nclashed,3\nstands,1\n")) {
+            onward.add(exchange("POST", NOTED + "/replace", "", "", file, 200).without("upload"));
+        }
+        onward.add(read(NOTED + "/edits"));
+        onward.add(exchange("POST", openOnNew + "/commit", "", "finish", "{'parts':1}", 200));
+        onward.add(read(NEW + "/export"));
+        onward.add(exchange("POST", openOnLarge + "/commit", "", "finish", "{'parts':1}", 200));
+        onward.add(lookUpLarge());
+        onward.add(exchange("POST", LARGE + "/merge", "", "", "id,label,text\nk0,later,m\n", 200)
+                .without("upload"));
+        onward.add(lookUpLarge());
+    }
+
+    private Exchange lookUpLarge() throws Exception {
+        long latest = read(LARGE).reply().required("version").asLong();
+        String keys = "'k0','k1','k2','k3','k4','k5','k100','k%d','extra'".formatted(LARGE_ROWS - 1);
+        return exchange(
+                "POST", LARGE + "/lookup", "", "", "{'min_version':%d,'keys':[%s]}".formatted(latest, keys), 200);
     }
 
     private void awaitObjects(String... prefixes) throws Exception {
@@ -255,6 +341,12 @@ class FrozenFormatsWriter {
     private static String wideFile(String label) {
         return IntStream.range(0, WIDE_ROWS)
                 .mapToObj(row -> "k%d,%s,%s\n".formatted(row, row % 20 == 0 ? "same" : label, "f".repeat(WIDE_BYTES)))
+                .collect(Collectors.joining("", "id,label,text\n", ""));
+    }
+
+    private static String largeFile(String label, int rows) {
+        return IntStream.range(0, rows)
+                .mapToObj(row -> "k%d,%s,%s\n".formatted(row, row % 100 == 0 ? label : "same", "l".repeat(LARGE_BYTES)))
                 .collect(Collectors.joining("", "id,label,text\n", ""));
     }
 
