@@ -80,8 +80,19 @@ record Installation(Path home) {
     }
 
     Running start(Map<String, String> variables, String arguments) throws IOException {
+        return launch(variables, "exec bin/almanac " + arguments);
+    }
+
+    /** Types the answers, one a line. The screen is the result's output. */
+    Result runOnTerminal(String arguments, String... answers) throws IOException, InterruptedException {
+        Map<String, String> variables = Map.of("ANSWERS", String.join("\n", answers), "ARGUMENTS", arguments);
+        return launch(variables, "exec script -qec \"bin/almanac $ARGUMENTS\" /dev/null <<<\"$ANSWERS\"")
+                .finish();
+    }
+
+    private Running launch(Map<String, String> variables, String command) throws IOException {
         // In a file, since this JVM's locale may have no way to pass text beyond ASCII as an argument.
-        Path script = Files.writeString(temporary(), "exec bin/almanac " + arguments);
+        Path script = Files.writeString(temporary(), command);
         Path out = temporary();
         Path err = temporary();
         ProcessBuilder builder = new ProcessBuilder("bash", script.toString())

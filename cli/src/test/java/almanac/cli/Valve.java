@@ -13,12 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A proxy to one node that notes the parts that pass, and can swallow one halfway. */
+/** A proxy to one node that notes the parts that pass, and can swallow one halfway or hold a batch of edits back. */
 final class Valve implements AutoCloseable {
     private static final Pattern PART = Pattern.compile("PUT \\S+/parts/(\\d+) ");
+    private static final Pattern EDITS = Pattern.compile("POST \\S+/edits ");
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Set<Integer> parts = ConcurrentHashMap.newKeySet();
+    private volatile Runnable beforeEdits = () -> {};
     private volatile int swallowedPart;
     private volatile boolean used;
 
@@ -50,6 +52,11 @@ final class Valve implements AutoCloseable {
         shutAtPart(0);
     }
 
+    /** Runs this when the next batch of edits comes. Until it is done, neither that nor a retry of it passes. */
+    void beforeTheNextBatch(Runnable meanwhile) {
+        beforeEdits = meanwhile;
+    }
+
     boolean wasUsed() {
         return used;
     }
@@ -63,6 +70,11 @@ final class Valve implements AutoCloseable {
         return parts;
     }
 
+    private synchronized void holdBatch() {
+        beforeEdits.run();
+        beforeEdits = () -> {};
+    }
+
     private void pump(Socket from, Socket to) {
         try (from;
                 to) {
@@ -71,7 +83,11 @@ final class Valve implements AutoCloseable {
             boolean cut = false;
             for (int length; (length = input.read(buffer)) > 0; ) {
                 used = true;
-                Matcher part = PART.matcher(new String(buffer, 0, length, ISO_8859_1));
+                String text = new String(buffer, 0, length, ISO_8859_1);
+                if (EDITS.matcher(text).find()) {
+                    holdBatch();
+                }
+                Matcher part = PART.matcher(text);
                 if (part.find()) {
                     parts.add(Integer.parseInt(part.group(1)));
                 }

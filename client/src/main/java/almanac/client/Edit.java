@@ -28,6 +28,16 @@ public final class Edit {
         return new Edit(Map.of("op", "clear", "key", key));
     }
 
+    /**
+     * Refuses the batch with {@code row_changed} if the key was edited after that version, and lists the positions of all such
+     * edits in the problem's {@code outdated}. Refuses it with {@code conflict} if an upload came after that version.
+     */
+    public Edit ifUnchangedSince(long version) {
+        Edit conditional = new Edit(fields);
+        conditional.fields.put("unchanged_since", version);
+        return conditional;
+    }
+
     Map<String, Object> fields() {
         return fields;
     }

@@ -12,8 +12,6 @@ import almanac.client.AlmanacClientException;
 import almanac.client.Commit;
 import almanac.client.Edit;
 import almanac.client.HeldEdit;
-import almanac.client.Page;
-import almanac.client.Paging;
 import almanac.client.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,8 +73,6 @@ public final class HeldEditCommands {
             description = "End the edits of rows, so that they follow the last file again.",
             footer = {"  almanac clear acme/prices sku-1 sku-2", "  almanac clear acme/prices --all"})
     public static final class Clear extends TableCommand {
-        private static final int KEYS_PER_COMMIT = 1000;
-
         @Parameters(index = "1..*", paramLabel = "KEY", description = "The rows' keys.")
         List<String> keys = List.of();
 
@@ -102,26 +98,14 @@ public final class HeldEditCommands {
                 throw new Failure(
                         Exit.USAGE, "--all and --clashes may take several commits, and so no --idempotency-key");
             }
-            Paging paging = Paging.first(KEYS_PER_COMMIT);
-            return clearListed(table, all ? table.heldEdits(paging) : table.clashes(paging));
+            return clear(new Clearing(table, all ? table::heldEdits : table::clashes));
         }
 
-        private Exit clearListed(Table table, Page<HeldEdit> first) {
-            long cleared = 0;
-            long version = 0;
+        private Exit clear(Clearing clearing) {
             try {
-                for (Page<HeldEdit> page = first;
-                        page != null;
-                        page = page.next().orElse(null)) {
-                    List<Edit> edits = page.items().stream()
-                            .map(held -> Edit.clear(held.key()))
-                            .toList();
-                    if (!edits.isEmpty()) {
-                        version = table.edit(edits).version();
-                        cleared += edits.size();
-                    }
-                }
+                clearing.run();
             } catch (AlmanacClientException failure) {
+                long cleared = clearing.cleared;
                 String message = failure.problem().message() + "\nAt least " + count(cleared, "row")
                         + " had been cleared. Run the command again for the rest.";
                 throw new Failure(
@@ -131,11 +115,17 @@ public final class HeldEditCommands {
                                 .put("cleared", cleared)
                                 .without("idempotency_key"));
             }
-            String summary = "Cleared the edits of " + count(cleared, "row") + " at version " + version + ".";
-            if (cleared == 0) {
-                output.result(Map.of("cleared", 0), () -> "Nothing to clear.");
+            String left = clearing.left == 0
+                    ? ""
+                    : " " + count(clearing.left, "row") + (clearing.left == 1 ? " was" : " were")
+                            + " edited meanwhile, and left alone.";
+            if (clearing.cleared == 0) {
+                output.result(Map.of("cleared", 0), () -> "Nothing to clear." + left);
             } else {
-                output.result(Map.of("cleared", cleared, "version", version), () -> summary);
+                output.result(
+                        Map.of("cleared", clearing.cleared, "version", clearing.version),
+                        () -> "Cleared the edits of " + count(clearing.cleared, "row") + " at version "
+                                + clearing.version + "." + left);
             }
             return Exit.OK;
         }

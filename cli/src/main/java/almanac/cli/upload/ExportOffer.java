@@ -16,10 +16,12 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a table's export that was changed by hand. Its name holds the table and the version, but another tenant's
- * export has the same. So the file must also be, for the most part, that version of this table.
+ * export has the same. So the file must also be, for the most part, that version of this table, and Enter accepts
+ * only if this user is known to have exported it from there.
  */
 final class ExportOffer {
     private static final Pattern NAME = Pattern.compile("(.*)\\.v(\\d{1,18})(?!\\d).*");
@@ -39,27 +41,69 @@ final class ExportOffer {
         this.options = options;
     }
 
-    /** The version, if the user agrees to save the file as edits of it. */
-    @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again when there is no terminal.
+    /** The version, if the user agrees to save the file as edits of it. Throws if they don't want it to replace the table either. */
     OptionalLong make(Output output, boolean mayAsk) throws IOException {
-        OptionalLong version = source.sizeBytes() <= MAX_BYTES ? versionInName() : OptionalLong.empty();
-        if (version.isEmpty()
-                || new ExportSources(nodes, table.name(), version.getAsLong()).includeAnotherTable()
-                || !isMostly(version.getAsLong())) {
+        OptionalLong named = versionInName();
+        if (named.isEmpty()) {
+            return named;
+        }
+        long version = named.getAsLong();
+        ExportSources sources = new ExportSources(nodes, table.name(), version);
+        if (sources.includeAnotherTable()) {
             return OptionalLong.empty();
         }
-        String offer = "This looks like an export of version " + version.getAsLong() + ". Saved as edits, your changes"
-                + " outlast the next file, and what others have changed since stays.";
+        Console terminal = mayAsk ? terminal() : null;
+        if (source.sizeBytes() <= MAX_BYTES && isMostly(version)) {
+            boolean isOwn = sources.includeThisTable();
+            String offer = "This looks like an export of version " + version
+                    + (isOwn ? "." : ", of this table or of another tenant's with the same name.")
+                    + " Saved as edits, your changes outlast the next file, and what others have changed since stays.";
+            if (terminal == null) {
+                output.remark(offer + " To do that: --as-edits --base " + version);
+            } else if (agrees(terminal, offer + "\nSave it as edits, rather than replace the table?", isOwn)) {
+                return named;
+            }
+        }
+        checkLaterUploads(version, output, options.dryRun ? null : terminal);
+        return OptionalLong.empty();
+    }
+
+    /** A replace keeps the edits that came after the export, but not what files brought. */
+    private void checkLaterUploads(long version, Output output, @Nullable Console terminal) {
+        long replacedAt = replacedAt();
+        if (replacedAt <= version) {
+            return;
+        }
+        String warning = "The file is named like an export of version " + version + ", and replaces what was uploaded"
+                + " since, up to version " + replacedAt + ".";
+        if (terminal == null) {
+            output.remark(warning + " To have that refused: --base " + version);
+        } else if (!agrees(terminal, warning + "\nReplace the table all the same?", false)) {
+            throw new Failure(Exit.CONFLICT, "nothing was uploaded. Export the table again");
+        }
+    }
+
+    private long replacedAt() {
+        try {
+            return table.info().replacedAt();
+        } catch (RefusedException refused) {
+            // There is no table yet, or the upload itself will be refused in the same way.
+            return 0;
+        }
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again when there is no terminal.
+    private static @Nullable Console terminal() {
         Console console = System.console();
-        if (console == null || !console.isTerminal() || !mayAsk) {
-            output.remark(offer + " To do that: --as-edits --base " + version.getAsLong());
-            return OptionalLong.empty();
-        }
-        String answer = console.readLine("%s%nSave it as edits, rather than replace the table? [Y/n] ", offer);
+        return console != null && console.isTerminal() ? console : null;
+    }
+
+    private static boolean agrees(Console terminal, String question, boolean byDefault) {
+        String answer = terminal.readLine("%s %s ", question, byDefault ? "[Y/n]" : "[y/N]");
         if (answer == null) {
             throw new Failure(Exit.FAILED, "no answer, so nothing was uploaded");
         }
-        return answer.strip().matches("(?i)|y|yes") ? version : OptionalLong.empty();
+        return answer.isBlank() ? byDefault : answer.strip().matches("(?i)y|yes");
     }
 
     private OptionalLong versionInName() {

@@ -25,6 +25,10 @@ public record ExportSources(List<URI> nodes, TableName table, long version) {
         return sources().stream().anyMatch(source -> !source.equals(own()));
     }
 
+    boolean includeThisTable() throws IOException {
+        return sources().contains(own());
+    }
+
     private List<String> sources() throws IOException {
         return Files.exists(file()) ? Files.readAllLines(file()) : List.of();
     }

@@ -29,6 +29,39 @@ class EditsTest extends ApiContract {
     }
 
     @Test
+    void batchNamesTheKeysThatWereEditedSinceAVersionEvenWithTheSameValue() {
+        http.patch(table + "/rows/a", "{'price':'9'}").ok();
+        http.patch(table + "/rows/b", "{'price':'8'}").ok();
+        http.patch(table + "/rows/b", "{'price':'8'}").ok();
+        http.delete(table + "/rows/c").ok();
+        String a = "{'op':'clear','key':'a','unchanged_since':3}";
+        String b = "{'op':'clear','key':'b','unchanged_since':3}";
+        String c = "{'op':'put','key':'c','row':{},'unchanged_since':3}";
+
+        Http.Reply refused = http.post(table + "/edits", "{'edits':[" + a + "," + b + "," + c + "]}");
+
+        refused.fails(412, "row_changed");
+        assertHas(refused.json().path("error"), "{'outdated':[1,2]}");
+        assertThat(rows()).containsExactly("a,Apple,9", "b,Bean,8");
+        http.post(table + "/edits", "{'edits':[" + a + "," + a + "]}").ok();
+        assertThat(rows()).containsExactly("a,Apple,1", "b,Bean,8");
+    }
+
+    @Test
+    void uploadSinceAVersionRefusesAnEditThatGivesIt() {
+        http.patch(table + "/rows/a", "{'price':'9'}").ok();
+        replace("", "sku,name,price\nb,Bean,2\n").ok();
+        String clear = "{'edits':[{'op':'clear','key':'a','unchanged_since':%d}]}";
+
+        http.post(table + "/edits", clear.formatted(2)).fails(409, "conflict");
+        http.post(table + "/edits", clear.formatted(4)).fails(400, "invalid_request");
+
+        assertThat(rows()).containsExactly("a,Apple,9", "b,Bean,2");
+        http.post(table + "/edits", clear.formatted(3)).ok();
+        assertThat(rows()).containsExactly("b,Bean,2");
+    }
+
+    @Test
     void replyNamesACommitterThatTakesTheNextEdit() {
         URI named = URI.create(via("pointer-1").delete(table + "/rows/a").header("Almanac-Committer"));
         assertThat(admin.get("/v1/status")

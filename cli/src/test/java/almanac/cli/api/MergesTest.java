@@ -1,5 +1,6 @@
 package almanac.cli.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,45 @@ class MergesTest extends ApiContract {
         http.post(table + "/uploads?as_edits=true&base=1&mode=merge", "").fails(400, "invalid_request");
 
         assertHas(http.get(table).ok(), "{'version':1}");
+    }
+
+    @Test
+    void apostrophesOfASpreadsheetsExportAreNoChanges() {
+        String rows = "id,phone,name\n-5,+44 20,Ann\n@bob,-,Bob\nc,'=kept,Cy\nd,a;=b,Di\ne,-1,Ed\n";
+        http.send("POST", table + "/replace", rows.getBytes(UTF_8)).ok();
+        String changed = http.get(table + "/export?spreadsheet=true")
+                .text()
+                .replace("Bob", "Rob")
+                .replace("'=kept", "=kept")
+                .replace("-1", "'-1");
+
+        JsonNode reply = http.send("POST", table + "/replace?as_edits=true&base=1", changed.getBytes(UTF_8))
+                .ok();
+
+        assertHas(reply, "{'added':0,'changed':3,'removed':0}");
+        assertThat(rows()).containsExactly("-5,+44 20,Ann", "@bob,-,Rob", "c,=kept,Cy", "d,\"a;=b\",Di", "e,'-1,Ed");
+        assertHas(
+                http.post(table + "/edits/lookup", "{\"keys\":[\"@bob\"]}")
+                        .ok()
+                        .path("edits")
+                        .get(0),
+                "{'columns':['name']}");
+    }
+
+    @Test
+    void apostrophesInAKeyOfSeveralColumnsNameTheSameRow() {
+        http.post(table + "/replace?key=a&key=b&match=ignore_case", "a,b,c\n-1,@Bob,x\nk,=Y,y\nk,=Z,z\n")
+                .ok();
+        String changed = http.get(table + "/export?spreadsheet=true")
+                .text()
+                .replace(",x", ",new")
+                .replace("=Z", "=z");
+
+        JsonNode reply = http.send("POST", table + "/replace?as_edits=true&base=1", changed.getBytes(UTF_8))
+                .ok();
+
+        assertHas(reply, "{'added':0,'changed':2,'removed':0}");
+        assertThat(rows()).containsExactly("-1,@Bob,new", "k,=Y,y", "k,=z,z");
     }
 
     @Test

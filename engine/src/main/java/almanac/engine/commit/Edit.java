@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param row values by column name; empty for a delete or a clear
  * @param ifMatch the row must exist and have one of these quoted ETags, or any if {@code *} is among them
  * @param ifAbsent the row must not exist
+ * @param unchangedSince neither an edit of the key nor an upload may have come after this version. Unlike an ETag, it tells of
+ *     an edit that saved the same value again
  */
 public record Edit(
         Op op,
         String key,
         Map<String, String> row,
         @Nullable List<String> ifMatch,
-        boolean ifAbsent) {
+        boolean ifAbsent,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unchangedSince) {
     public enum Op {
         PUT,
         PATCH,
@@ -36,6 +40,10 @@ public record Edit(
         if (key.getBytes(UTF_8).length > Limits.KEY_BYTES) {
             throw ErrorCode.TOO_LARGE.because("A key has at most " + Limits.KEY_BYTES + " bytes.");
         }
+    }
+
+    public Edit(Op op, String key, Map<String, String> row, @Nullable List<String> ifMatch, boolean ifAbsent) {
+        this(op, key, row, ifMatch, ifAbsent, null);
     }
 
     public static Edit of(Op op, String key, Map<String, String> row) {

@@ -3,6 +3,7 @@ package almanac.engine.commit;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
+import almanac.engine.Problem;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.Portions;
 import almanac.engine.port.ObjectStore;
@@ -10,6 +11,7 @@ import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.format.Cells;
 import almanac.format.Entry;
+import almanac.format.EntryBytes;
 import almanac.format.Key;
 import almanac.format.Row;
 import almanac.format.RunBuffer;
@@ -43,6 +45,10 @@ final class RowEdits {
     /** What one request has entered so far, and what it has read for that. */
     private static final class Entered {
         final Map<Key, Value> entries = new HashMap<>();
+        /** The positions of the edits whose keys were edited after the version that they give. */
+        final List<Integer> outdated = new ArrayList<>();
+
+        int edits;
         long readBytes;
         long writtenBytes;
     }
@@ -154,6 +160,7 @@ final class RowEdits {
     /** Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count. */
     private boolean readsEntry(Edit edit) {
         return edit.readsRow()
+                || edit.unchangedSince() != null
                 || (edit.op() == Edit.Op.DELETE && !table.base().notes().isEmpty());
     }
 
@@ -185,6 +192,13 @@ final class RowEdits {
                 paidBytes += unpaid;
             }
         }
+        if (!entered.outdated.isEmpty()) {
+            String key = all.get(from + entered.outdated.getFirst()).key();
+            throw ErrorCode.ROW_CHANGED
+                    .because("Row " + Problem.quote(key) + " was edited after the version in unchanged_since."
+                            + " Look at it again, or leave out the edits at the positions in 'outdated'.")
+                    .with("outdated", entered.outdated);
+        }
         return entered;
     }
 
@@ -194,8 +208,13 @@ final class RowEdits {
         Map<Integer, byte[]> cells = EditedRow.cellsOf(edit, table.schema());
         byte[] fileRow = saved.fileRows().get(key);
         Row file = Row.decode(fileRow, cellCount);
-        Value before = entered.entries.getOrDefault(
-                key, written.getOrDefault(key, saved.entries().get(key)));
+        Value beforeRequest = written.getOrDefault(key, saved.entries().get(key));
+        int position = entered.edits++;
+        if (isOutdated(edit, beforeRequest)) {
+            entered.outdated.add(position);
+            return;
+        }
+        Value before = entered.entries.getOrDefault(key, beforeRequest);
         // A put and a clear owe nothing to what was there, unless they have a condition.
         boolean builds = edit.readsRow() || edit.op() == Edit.Op.DELETE;
         Entry current = before == null || !builds ? Entry.clear(0, cellCount) : before.entry(cellCount, file);
@@ -228,6 +247,26 @@ final class RowEdits {
     /** Heavy work leaves the engine's thread, and has this object to itself until it is done. */
     private <T> T work(long bytes, Supplier<T> work) {
         return bytes > Limits.LIGHT_BYTES ? node.compute(work) : work.get();
+    }
+
+    /** Throws if the table's file has changed too, since then no row is what it was seen to be. */
+    private boolean isOutdated(Edit edit, @Nullable Value entry) {
+        Long since = edit.unchangedSince();
+        if (since == null) {
+            return false;
+        }
+        if (since > table.version()) {
+            throw ErrorCode.INVALID_REQUEST.because("unchanged_since is " + since
+                    + ", and the table is only at version " + table.version() + ". Give the version that you read.");
+        }
+        long replacedAt = table.base().replacedAt();
+        if (replacedAt > since) {
+            throw ErrorCode.CONFLICT
+                    .because("An upload, a restore or a drop came in version " + replacedAt + ", after version " + since
+                            + ". Look at the rows again.")
+                    .with("version", table.version());
+        }
+        return entry != null && EntryBytes.versionAt(entry.bytes(), 0) > since;
     }
 
     private void checkCondition(Edit edit, @Nullable Row current) {

@@ -30,7 +30,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns {@link HandEdits} into the entries of a table's next version, unless later edits conflict with them. Tasks only. */
+/** Turns {@link HandEdits} into the entries of a table's next version, unless later writes conflict with them. Tasks only. */
 public final class HandEditing {
     private static final int KEYS_AT_ONCE = 4096;
     private static final int NAMED_CONFLICTS = 5;
@@ -90,7 +90,7 @@ public final class HandEditing {
             });
         }
         if (conflicts > 0) {
-            throw conflict("Edits after version " + base + " conflict with the file in " + conflicts
+            throw conflict("Changes after version " + base + " conflict with the file in " + conflicts
                             + (conflicts == 1 ? " row. " : " rows. ") + String.join(" ", named)
                             + " Make the file agree with them, or export the table again.")
                     .with("conflicting_rows", conflicts)
@@ -127,6 +127,7 @@ public final class HandEditing {
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(change.before(), null);
         List<String> after = inColumns(change.after(), now);
+        boolean isDroppedByAFile = now == null && entry.rowEditedAt() <= base;
         Map<Integer, byte[]> patch = new HashMap<>();
         List<Integer> contested = new ArrayList<>();
         for (int cell = 0; cell < columns.size(); cell++) {
@@ -135,8 +136,7 @@ public final class HandEditing {
             if (Objects.equals(mine, cellOf(before, cell)) || (mine != null && sources[cell] < 0)) {
                 continue;
             }
-            boolean isEditedLater = Math.max(entry.cellVersions()[cell], entry.rowEditedAt()) > base;
-            if (isEditedLater && !Objects.equals(theirs, mine) && !Objects.equals(theirs, cellOf(before, cell))) {
+            if (!isDroppedByAFile && !Objects.equals(theirs, mine) && !Objects.equals(theirs, cellOf(before, cell))) {
                 contested.add(cell);
             }
             if (mine != null) {

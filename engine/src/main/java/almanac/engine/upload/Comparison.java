@@ -42,12 +42,13 @@ final class Comparison {
     private static final int KEYS_AT_ONCE = 2048;
     private static final int LOOKUP_BYTES = 4 << 20;
 
-    /** Hears of every row that differs, on any thread. */
+    /** Hears of every row in which an export that came back differs, on any thread. */
     interface Listener {
         void differs(Preview.Sample row, int bytes);
     }
 
     private final @Nullable Listener listener;
+    private final @Nullable GuardedRows guarded;
     private final TableView before;
     private final TableView after;
     private final List<OpenLayer> keyed;
@@ -55,6 +56,7 @@ final class Comparison {
 
     private Comparison(TableView before, TableView after, @Nullable Listener listener) {
         this.listener = listener;
+        this.guarded = listener == null ? null : new GuardedRows(before, after);
         this.before = before;
         this.after = after;
         this.sameColumns = before.schema().equals(after.schema());
@@ -154,7 +156,7 @@ final class Comparison {
                 Rows old = before.lookupFirst(asked.first(fresh.count()), LOOKUP_BYTES);
                 for (int index = 0; index < old.count(); index++) {
                     if (countsKeptKeys || !fresh.found(index)) {
-                        note(some.get(index), old.stored(index), fresh.stored(index));
+                        compare(some.get(index), old.stored(index), fresh.stored(index));
                     }
                 }
                 from += old.count();
@@ -171,10 +173,21 @@ final class Comparison {
             }
         }
 
-        private void note(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
-            if (old == null || fresh == null ? old == null && fresh == null : areAlike(old, fresh)) {
+        private void compare(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+            if (areAlike(old, fresh)) {
                 return;
             }
+            if (guarded != null && old != null) {
+                byte[] meant = guarded.meant(key, old, fresh);
+                if (!areAlike(old, meant)) {
+                    note(key, old, meant);
+                }
+            } else if (guarded == null || !guarded.standsForAnother(key)) {
+                note(key, old, fresh);
+            }
+        }
+
+        private void note(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
             int kind = old == null ? 0 : fresh == null ? 2 : 1;
             counts[kind]++;
             int bytes = (old == null ? 0 : old.length) + (fresh == null ? 0 : fresh.length);
@@ -193,7 +206,10 @@ final class Comparison {
     }
 
     /** A table that was made while the file arrived may have the same columns in another order. */
-    private boolean areAlike(byte[] old, byte[] fresh) {
+    private boolean areAlike(byte @Nullable [] old, byte @Nullable [] fresh) {
+        if (old == null || fresh == null) {
+            return old == null && fresh == null;
+        }
         Schema from = before.schema();
         Schema to = after.schema();
         if (sameColumns || !from.hasShapeOf(to)) {

@@ -18,6 +18,9 @@ final class HandEdited {
     /** Whether a place that the file changes has a third value by now. */
     boolean isContested;
 
+    /** Whether such a place is in a row that the table has. */
+    boolean isContestedInARow;
+
     HandEdited(Model base, Model file, Model now) {
         changes = Replaced.changes(base.rows(), file.rows());
         Set<String> keys = new TreeSet<>(base.rows().keySet());
@@ -39,7 +42,9 @@ final class HandEdited {
             String mine = after == null ? null : after.get(column);
             String theirs = now == null ? null : now.get(column);
             if (!Objects.equals(was, mine) && table.columns().contains(column)) {
-                isContested |= !Objects.equals(theirs, was) && !Objects.equals(theirs, mine);
+                boolean isThird = !Objects.equals(theirs, was) && !Objects.equals(theirs, mine);
+                isContested |= isThird;
+                isContestedInARow |= isThird && now != null;
                 patch.put(column, mine);
             }
         }

@@ -47,6 +47,26 @@ class HandEditsTest {
     }
 
     @Test
+    void cellThatALaterUploadChangedIsAConflict() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.replace("", "id,a,b", "k1,theirs,1", "k2,2,2", "k3,3,3");
+            scene.replace("mode=merge", "id,a,b", "k2,merged,2", "k4,4,4");
+
+            assertThatExceptionOfType(AlmanacException.class)
+                    .isThrownBy(() -> scene.replace(asEdits, "id,a,b", "k1,mine,1", "k2,2,2", "k3,3,3"))
+                    .withMessageContaining("1 row. Row 'k1', column 'a': the table has 'theirs', and the file 'mine'.");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace(asEdits, "id,a,b", "k1,1,1", "k3,3,3"));
+            assertRefused(
+                    ErrorCode.CONFLICT,
+                    () -> scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2", "k3,3,3", "k4,mine,4"));
+
+            scene.replace(asEdits, "id,a,b", "k1,theirs,1", "k2,2,mine", "k3,3,3");
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,theirs,1", "k2,merged,mine", "k3,3,3", "k4,4,4");
+        });
+    }
+
+    @Test
     void unchangedExportMakesNoVersionAndHasNothingToUndo() {
         Scene.nightly(scene -> {
             long base = scene.replace("", FILE).version();

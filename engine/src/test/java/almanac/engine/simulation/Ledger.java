@@ -235,10 +235,13 @@ final class Ledger {
             verdict.must().add(e.code());
             return verdict;
         }
-        // After an upload, a third value may be the upload's, and columns may have gone or been renamed.
-        if (table.replacedAt() > base.version()) {
+        // After an upload, a missing row may be the upload's doing, and columns may have gone or been renamed.
+        boolean isReplaced = table.replacedAt() > base.version();
+        if (isReplaced) {
             verdict.may().add(ErrorCode.CONFLICT);
-        } else if (handEdited(ask, table).isContested) {
+        }
+        HandEdited edited = handEdited(ask, table);
+        if (isReplaced ? edited.isContestedInARow : edited.isContested) {
             verdict.must().add(ErrorCode.CONFLICT);
         }
         return verdict;

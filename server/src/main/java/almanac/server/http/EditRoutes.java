@@ -22,7 +22,7 @@ final class EditRoutes {
     static final String ROW_BY_OPTION = Route.TABLE + "/row";
 
     private static final int ROW_SEGMENTS = Routes.split(ROW).size();
-    private static final List<String> EDIT_FIELDS = List.of("op", "key", "row");
+    private static final List<String> EDIT_FIELDS = List.of("op", "key", "row", "unchanged_since");
 
     private final Roster roster;
     private final Engine engine;
@@ -112,6 +112,7 @@ final class EditRoutes {
         if (!hasRow && row != null) {
             throw ErrorCode.INVALID_REQUEST.because("A " + item.text("op") + " has no row. Leave it out.");
         }
-        return Edit.of(op, item.requiredText("key"), hasRow ? Fields.row(row) : Map.of());
+        Map<String, String> cells = hasRow ? Fields.row(row) : Map.of();
+        return new Edit(op, item.requiredText("key"), cells, null, false, item.number("unchanged_since"));
     }
 }

@@ -3,6 +3,7 @@ package almanac.server.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.format.InertCells;
 import almanac.format.Schema;
 import java.util.List;
 import java.util.Random;

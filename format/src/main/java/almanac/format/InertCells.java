@@ -1,4 +1,4 @@
-package almanac.server.csv;
+package almanac.format;
 
 import java.util.regex.Pattern;
 
@@ -13,6 +13,8 @@ public final class InertCells {
     private static final String FORMULA_STARTS = "=+-@＝＋－＠";
 
     private static final Pattern SIGNED_NUMBER = Pattern.compile(" *[-+](\\d++(\\.\\d++)?|\\.\\d++)([eE][-+]?\\d++)?");
+
+    private static final Pattern GUARD = Pattern.compile("'(?=[" + Pattern.quote(FORMULA_STARTS) + "])");
 
     private InertCells() {}
 
@@ -36,6 +38,28 @@ public final class InertCells {
             at += Character.charCount(character);
         }
         return inert.toString();
+    }
+
+    /** Whether a text is the cell, with some or all of the apostrophes that {@link #of} adds. A spreadsheet may drop one. */
+    public static boolean standsFor(String text, String cell, boolean runsOn) {
+        String inert = of(cell, runsOn);
+        int inText = 0;
+        int inCell = 0;
+        for (int at = 0; at < inert.length(); at++) {
+            boolean isAdded = inert.charAt(at) != cell.charAt(inCell);
+            boolean isInText = inText < text.length() && text.charAt(inText) == inert.charAt(at);
+            if (!isAdded && !isInText) {
+                return false;
+            }
+            inText += isInText ? 1 : 0;
+            inCell += isAdded ? 0 : 1;
+        }
+        return inText == text.length();
+    }
+
+    /** The text without any apostrophe that {@link #of} may have added. */
+    public static String bare(String text) {
+        return GUARD.matcher(text).replaceAll("");
     }
 
     private static boolean mayBeSkipped(int character) {

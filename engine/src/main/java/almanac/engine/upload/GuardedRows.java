@@ -1,0 +1,90 @@
+package almanac.engine.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.format.Cells;
+import almanac.format.InertCells;
+import almanac.format.KeyKind;
+import almanac.format.Keys;
+import almanac.format.Schema;
+import almanac.format.TableView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an export that comes back without the apostrophes that it got for a spreadsheet, which are no changes of its user's.
+ * Keys get them too, so a row of the version may be in the file under another key. Any thread.
+ *
+ * @param version what was exported
+ * @param file has the same columns and key
+ */
+record GuardedRows(TableView version, TableView file) {
+    /** Whether a key that only the file has stands for one that only the version has. */
+    boolean standsForAnother(byte[] key) {
+        byte[] bare = respelled(key, (cell, _) -> InertCells.bare(cell));
+        return bare != null
+                && Arrays.equals(key, respelled(bare, InertCells::of))
+                && rowOf(version, bare) != null
+                && rowOf(file, bare) == null;
+    }
+
+    /** The file's row as its user meant it, given the version's and the one that the file has under the same key. */
+    byte @Nullable [] meant(byte[] key, byte[] exported, byte @Nullable [] returned) {
+        byte[] row = returned != null ? returned : underGuardedKey(key);
+        if (row == null) {
+            return null;
+        }
+        List<String> exportedNames = version.schema().cellNames();
+        List<String> names = file.schema().cellNames();
+        List<String> was = Cells.decode(exported);
+        List<String> cells = new ArrayList<>(Cells.decode(row));
+        KeyKind kind = file.schema().kind();
+        for (int cell = 0; cell < cells.size(); cell++) {
+            String name = names.get(cell);
+            String old = was.get(names.equals(exportedNames) ? cell : Schema.indexOf(exportedNames, name));
+            if (InertCells.standsFor(cells.get(cell), old, runsOn(name))) {
+                cells.set(cell, old);
+            } else if (returned == null && kind != null && kind.columns().contains(cell)) {
+                cells.set(cell, InertCells.bare(cells.get(cell)));
+            }
+        }
+        return Cells.encode(cells);
+    }
+
+    private byte @Nullable [] underGuardedKey(byte[] key) {
+        byte[] guarded = respelled(key, InertCells::of);
+        return guarded != null
+                        && Arrays.equals(key, respelled(guarded, (cell, _) -> InertCells.bare(cell)))
+                        && rowOf(version, guarded) == null
+                ? rowOf(file, guarded)
+                : null;
+    }
+
+    /** Null if that is no other key. The spelling gets each of the key's cells, and whether it runs on. */
+    private byte @Nullable [] respelled(byte[] key, BiFunction<String, Boolean, String> spelling) {
+        KeyKind kind = version.schema().kind();
+        List<String> names = version.schema().key();
+        String text = new String(key, UTF_8);
+        List<String> cells = kind == null ? List.of(text) : kind.cellsOf(text);
+        List<String> spelled = IntStream.range(0, cells.size())
+                .mapToObj(at -> spelling.apply(cells.get(at), runsOn(names.get(at))))
+                .toList();
+        if (spelled.equals(cells)) {
+            return null;
+        }
+        return kind == null ? spelled.getFirst().getBytes(UTF_8) : kind.stored(spelled);
+    }
+
+    private boolean runsOn(String column) {
+        List<String> columns = version.schema().columns();
+        return columns.size() > 1 && Schema.indexOf(columns.subList(0, 1), column) == 0;
+    }
+
+    private static byte @Nullable [] rowOf(TableView view, byte[] key) {
+        return view.lookupFirst(Keys.of(1, _ -> key), Integer.MAX_VALUE).stored(0);
+    }
+}
