@@ -27,11 +27,18 @@ import almanac.server.node.OperatorMap;
 import almanac.server.node.Patiently;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -41,6 +48,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,11 +193,8 @@ class BackupTest {
 
     @Test
     void damagedTableIsLeftOutAndCostsNoEarlierBackup() throws Exception {
-        LocalCluster cluster = init("damaged", "");
-        almanac.ok("cluster format --cluster damaged/cluster.json --id node-1");
-        cluster.up();
+        LocalCluster cluster = started("damaged", "");
         Almanac admin = connect(cluster, cluster.config().adminToken());
-        admin.createTenant("acme");
         admin.table("acme/sound").replace(file("sound"));
         Path earlier = fileOf(almanac.ok("backup saved --dir damaged --json").json());
         Installation.await(
@@ -219,6 +224,134 @@ class BackupTest {
         Installation.Result verified = almanac.ok("backup saved --verify");
         assertThat(verified.out()).contains("intact: 1 table");
         assertThat(verified.err()).contains("acme/lost");
+    }
+
+    @Test
+    void keepReplacesABackupOfReleaseOneAfterARotationAndATenantsDeletion() throws Exception {
+        try (FileSystem zip = FileSystems.newFileSystem(FrozenFormatsTest.ARCHIVES.resolve("0.1.0.zip"))) {
+            FrozenFormatsTest.copy(zip.getPath("/"), almanac.home());
+        }
+        Path old = FrozenFormatsTest.list(almanac.home().resolve("backups")).getFirst();
+        ClusterConfig config = new ClusterConfig(
+                almanac.home().resolve("cluster"), init("ports", "").config().nodes(), Map.of());
+        config.write();
+        config.adminTokenFile().renew();
+        clusters.add(LocalCluster.open(config.folder()));
+        clusters.getLast().up();
+        connect(clusters.getLast(), config.adminToken()).deleteTenant("other");
+
+        Path newest = fileOf(almanac.ok("backup backups --dir cluster --json").json());
+        assertThat(fileOf(almanac.ok("backup backups --verify --json").json())).isEqualTo(newest);
+        assertThat(old).exists();
+        almanac.ok("backup backups --dir cluster --keep 1");
+        assertThat(old).doesNotExist();
+    }
+
+    @Test
+    void keepDeletesTheObjectsOfBackupsThatWereDeletedByHand() throws Exception {
+        LocalCluster cluster = started("prod", "");
+        Table prices = connect(cluster, cluster.config().adminToken()).table("acme/prices");
+        prices.replace(file("erased"));
+        Files.delete(fileOf(almanac.ok("backup saved --dir prod --json").json()));
+        Path object = anyObject();
+        prices.drop();
+
+        almanac.ok("backup saved --dir prod");
+        assertThat(object).exists();
+        almanac.ok("backup saved --dir prod --keep 7");
+        assertThat(object).doesNotExist();
+    }
+
+    @Test
+    void recoveryIntoTheLostClustersFolderKeepsNoneOfItsSecrets() throws Exception {
+        LocalCluster cluster = init("prod", "--tls");
+        almanac.ok("cluster format --cluster prod/cluster.json --id node-1");
+        cluster.up();
+        almanac.ok("backup saved --dir prod");
+        cluster.down();
+        Path folder = cluster.config().folder();
+        cluster.config().adminTokenFile().renew();
+        cluster.config().secretFile().offerNew();
+        Map<Path, String> secrets = new HashMap<>();
+        for (String name : List.of(
+                "admin.token", "cluster.secret", "cluster.secret.rotating", "tls/ca.pem", "tls/hosts/127.0.0.1.key")) {
+            secrets.put(folder.resolve(name), Files.readString(folder.resolve(name)));
+        }
+        Files.move(folder.resolve("node-1"), almanac.home().resolve("lost"));
+
+        assertThat(almanac.ok("recover saved --dir prod").err()).contains("The CA is new");
+        secrets.forEach((file, lost) -> assertThat(file).content().isNotEqualTo(lost));
+    }
+
+    @Test
+    void failedRecoveryCanBeRunAgainFromAnotherCopyOfTheBackups() throws Exception {
+        LocalCluster lost = started("lost", "");
+        connect(lost, lost.config().adminToken()).table("acme/prices").replace(Csv.of("sku,price\njug,12\n"));
+        almanac.ok("backup saved --dir lost");
+        lost.killAll();
+        FrozenFormatsTest.copy(almanac.home().resolve("saved"), almanac.home().resolve("offsite"));
+        LocalCluster cluster = init("new", "127.0.0.1=serve");
+        Path node = Files.createDirectory(cluster.config().folder().resolve("node-1"));
+        // The store is filled, and then the pointer node's folder can't be made.
+        Path obstacle = Files.createSymbolicLink(node.resolve("pointer"), node.resolve("nowhere"));
+        almanac.run("recover saved --dir new --above-version " + (1L << 52)).expect(Exit.FAILED);
+        Files.delete(obstacle);
+        try (ServerSocket _ = new ServerSocket(
+                cluster.config().node("serve-1").url().getPort(), 1, InetAddress.getLoopbackAddress())) {
+            assertThat(almanac.run("recover offsite --dir new")
+                            .expect(Exit.FAILED)
+                            .err())
+                    .contains("can't listen");
+        }
+
+        JsonNode recovery = almanac.ok("recover offsite --dir new --json").json();
+        assertThat(recovery.required("version").asLong()).isGreaterThan(1L << 52);
+        assertThat(export(connect(cluster, cluster.config().adminToken()).table("acme/prices")))
+                .contains("jug,12");
+    }
+
+    @Test
+    void recoveryKeepsTheHoursOfAgreementsAndLeavesOutRetiredSettings() throws Exception {
+        LocalCluster lost = started("lost", "--set history_uploads=2");
+        long month = Duration.ofDays(30).toMillis();
+        try (OperatorMap map = new OperatorMap(lost.config(), PeerNetwork.forOperator(lost.config()))) {
+            Horizon.Window none = new Horizon.Window(0, List.of());
+            map.set(Horizon.FAMILY, "", new Horizon(month, none, none, none, none));
+        }
+        Path file = fileOf(almanac.ok("backup saved --dir lost --json").json());
+        lost.killAll();
+        replaceInHeader(file, "history_uploads", "bulk_window_kib");
+
+        Installation.Result result =
+                almanac.run("recover saved --dir new --stores 1 --serving 1 --committers 1 --builders 1 --port "
+                        + Ports.findFree());
+        assertThat(result.err()).contains("Left out the setting bulk_window_kib");
+        clusters.add(LocalCluster.open(almanac.home().resolve("new")));
+        result.expect(Exit.OK);
+        ClusterConfig config = clusters.getLast().config();
+        try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
+            assertThat(map.read().of(Horizon.FAMILY).values())
+                    .singleElement()
+                    .matches(horizon -> horizon.elapsedMillis() >= month);
+        }
+    }
+
+    /** The header's length is at byte 12, its checksum at 16, and it starts at 20. */
+    private static void replaceInHeader(Path backup, String text, String ofEqualLength) throws Exception {
+        String changed = Files.readString(backup, StandardCharsets.ISO_8859_1).replace(text, ofEqualLength);
+        ByteBuffer bytes = ByteBuffer.wrap(changed.getBytes(StandardCharsets.ISO_8859_1));
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.slice(20, bytes.getInt(12)));
+        Files.write(backup, bytes.putInt(16, (int) checksum.getValue()).array());
+    }
+
+    /** With the tenant acme. */
+    private LocalCluster started(String dir, String options) throws Exception {
+        LocalCluster cluster = init(dir, options);
+        almanac.ok("cluster format --cluster " + dir + "/cluster.json --id node-1");
+        cluster.up();
+        connect(cluster, cluster.config().adminToken()).createTenant("acme");
+        return cluster;
     }
 
     private static void assertAHoldKeepsAReplacedBase(ClusterConfig cluster, Table table) throws Exception {

@@ -95,19 +95,25 @@ public final class LocalCluster {
     /** Starts the nodes that are not running, waits until all are ready, and returns how many it started. */
     public int up() throws IOException, InterruptedException {
         try (FileChannel _ = takeTurn()) {
-            List<NodeConfig> stopped = new ArrayList<>();
-            for (NodeConfig node : config.nodes()) {
-                if (process(node).isEmpty()) {
-                    Ports.requireFree(node);
-                    stopped.add(node);
-                }
-            }
+            List<NodeConfig> stopped = requireFreePorts();
             for (NodeConfig node : stopped) {
                 launch(node);
             }
             awaitReady(config.nodes());
             return stopped.size();
         }
+    }
+
+    /** Refuses unless the nodes that are not running could listen, and returns those. */
+    public List<NodeConfig> requireFreePorts() throws IOException {
+        List<NodeConfig> stopped = new ArrayList<>();
+        for (NodeConfig node : config.nodes()) {
+            if (process(node).isEmpty()) {
+                Ports.requireFree(node);
+                stopped.add(node);
+            }
+        }
+        return stopped;
     }
 
     /** Stops every node, by force if it takes long, and returns how many were running. The data stays. */

@@ -15,7 +15,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,7 +43,8 @@ public final class BackupCommand implements Callable<Integer> {
             names = "--keep",
             paramLabel = "N",
             description = "Afterwards, delete all but this cluster's newest N backups there. Other clusters' stay.")
-    int keep = Integer.MAX_VALUE;
+    @Nullable
+    Integer keep;
 
     @Option(
             names = "--verify",
@@ -52,7 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (keep < 1) {
+        if (keep != null && keep < 1) {
             throw new Failure(Exit.USAGE, "--keep must be at least 1");
         }
         if (verify) {
@@ -74,7 +78,11 @@ public final class BackupCommand implements Callable<Integer> {
         Tally tally = new Tally();
         Backup.Result backup;
         try (Progress _ = showing("Backing up", tally)) {
-            backup = Backup.take(cluster.config(), target.toAbsolutePath().normalize(), keep, tally);
+            backup = Backup.take(
+                    cluster.config(),
+                    target.toAbsolutePath().normalize(),
+                    keep == null ? OptionalInt.empty() : OptionalInt.of(keep),
+                    tally);
         }
         output.result(
                 Map.of(
@@ -91,7 +99,9 @@ public final class BackupCommand implements Callable<Integer> {
                         "reused_bytes",
                         backup.reusedBytes(),
                         "damaged",
-                        backup.damaged()),
+                        backup.damaged(),
+                        "left_alone",
+                        backup.foreign().stream().map(Path::toString).toList()),
                 () -> "Backed up %s to %s: %s copied, %s there already."
                         .formatted(
                                 Text.count(backup.tables(), "table"),
@@ -100,6 +110,14 @@ public final class BackupCommand implements Callable<Integer> {
                                 Text.bytes(backup.reusedBytes())));
         if (backup.openUploads() > 0) {
             output.remark("Left out: " + Text.count(backup.openUploads(), "open upload") + ".");
+        }
+        if (!backup.foreign().isEmpty()) {
+            output.remark(
+                    "Left alone, with any rows that were purged since, as backups of other clusters or histories: "
+                            + backup.foreign().stream()
+                                    .map(file -> file.getFileName().toString())
+                                    .collect(Collectors.joining(", "))
+                            + ".");
         }
         if (backup.damaged().isEmpty()) {
             return Exit.OK;

@@ -1,5 +1,6 @@
 package almanac.cli.operate;
 
+import almanac.cli.cluster.ClusterException;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
@@ -12,7 +13,9 @@ import almanac.engine.Role;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.KnownSettings;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -73,8 +76,17 @@ public final class RecoverCommand implements Callable<Integer> {
                 : LocalCluster.createUnformatted(dir, layout(recovery));
         Recovery.requireNew(cluster.config());
         requireTlsAsBefore(recovery, cluster.config());
+        Tally checked = new Tally();
+        try (Progress _ = BackupCommand.showing("Checking", checked)) {
+            recovery.verify(checked);
+        }
         Recovery.Result result =
-                cluster.isOnThisMachine() ? loadAndStart(recovery, version, cluster) : load(recovery, version, cluster);
+                cluster.isOnThisMachine() ? loadHere(recovery, version, cluster) : load(recovery, version, cluster);
+        // Before the start, which may fail or be interrupted.
+        remarkOn(recovery, result, cluster, dir);
+        if (cluster.isOnThisMachine()) {
+            start(cluster, dir);
+        }
         String time = Instant.ofEpochMilli(result.backupMillis()).toString();
         String url = cluster.config().nodes().getFirst().url().toString();
         String next = cluster.isOnThisMachine()
@@ -99,20 +111,36 @@ public final class RecoverCommand implements Callable<Integer> {
                         result.suspendedTokens()),
                 () -> "Recovered %s as of %s. They go on from version %d.%n%s"
                         .formatted(Text.count(result.tables(), "table"), time, result.version(), next));
+        return Exit.OK.code();
+    }
+
+    private void remarkOn(Recovery recovery, Recovery.Result result, LocalCluster cluster, Path dir)
+            throws IOException {
         BackupCommand.remarkOnDamage(output, recovery.damaged());
         output.remark("The admin token is new: it is in " + dir.resolve("admin.token") + ".");
+        if (result.hasNewAuthority()) {
+            output.remark("The CA is new, since the folder's may have been the lost cluster's. Give clients "
+                    + TlsFiles.authoritiesOf(cluster.config()) + ".");
+            if (!cluster.isOnThisMachine()) {
+                CertifyCommand.setKeyApart(cluster.config(), output);
+            }
+        }
         if (result.suspendedTokens() > 0) {
             output.remark("Suspended: " + Text.count(result.suspendedTokens(), "token")
                     + ", since the backup doesn't know which were revoked after it. See them with `almanac token list`,"
                     + " revoke those, then run: almanac token resume --dir " + dir);
         }
-        return Exit.OK.code();
     }
 
     /** The lost cluster's settings carry over, but for those that name its bucket or its certificates. With TLS, the new one makes its own. */
     private Layout layout(Recovery recovery) {
         Map<String, String> settings = new LinkedHashMap<>(recovery.settings());
         settings.keySet().removeIf(name -> name.startsWith("s3_") || name.startsWith("tls_"));
+        recovery.settings().forEach((name, value) -> {
+            if (!KnownSettings.accepts(name, value) && settings.remove(name) != null) {
+                output.remark("Left out the setting " + name + "=" + value + ", which this release doesn't take.");
+            }
+        });
         settings.putAll(options.settings.all());
         return options.layout().withSettings(settings);
     }
@@ -127,21 +155,28 @@ public final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    private Recovery.Result loadAndStart(Recovery recovery, long version, LocalCluster cluster)
+    private static Recovery.Result loadHere(Recovery recovery, long version, LocalCluster cluster)
             throws IOException, InterruptedException {
-        Recovery.Result result;
+        cluster.requireFreePorts();
         try {
             for (NodeConfig node : cluster.config().with(Role.STORE)) {
                 cluster.launch(node.id());
             }
-            result = load(recovery, version, cluster);
+            return load(recovery, version, cluster);
         } finally {
             // Also after a success, so that they start with the rest, as in any cold start.
             cluster.down();
         }
-        cluster.up();
+    }
+
+    private void start(LocalCluster cluster, Path dir) throws IOException, InterruptedException {
+        try {
+            cluster.up();
+        } catch (ClusterException e) {
+            throw new ClusterException(
+                    e.getMessage() + "\nThe data is recovered. To finish, run: almanac up --dir " + dir);
+        }
         folder.rememberStarted();
-        return result;
     }
 
     private static Recovery.Result load(Recovery recovery, long version, LocalCluster cluster) throws IOException {

@@ -44,6 +44,11 @@ public record Horizon(long elapsedMillis, Window history, Window outcomes, Windo
         return Objects.requireNonNullElse(catalog.get(FAMILY, ""), START);
     }
 
+    /** What a backup keeps: the time, which notes refer to, and none of the revisions. */
+    public Horizon timeAlone() {
+        return new Horizon(elapsedMillis, EMPTY, EMPTY, EMPTY, EMPTY);
+    }
+
     public Horizon advance(long passedMillis, long revision, Settings settings) {
         Mark now = new Mark(elapsedMillis + passedMillis, revision);
         return new Horizon(

@@ -39,11 +39,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -80,6 +80,7 @@ public final class Backup {
     /**
      * @param reusedBytes were in the folder already
      * @param damaged the tables that are left out, since the store has lost files of theirs
+     * @param foreign the backups that {@code keep} passed over, since they are not of this cluster's history
      */
     public record Result(
             Path file,
@@ -88,7 +89,12 @@ public final class Backup {
             int openUploads,
             long copiedBytes,
             long reusedBytes,
-            List<String> damaged) {}
+            List<String> damaged,
+            List<Path> foreign) {
+        private Result beside(List<Path> others) {
+            return new Result(file, revision, tables, openUploads, copiedBytes, reusedBytes, damaged, others);
+        }
+    }
 
     private final BackupFolder folder;
     private final ObjectStore store;
@@ -106,10 +112,10 @@ public final class Backup {
     }
 
     /**
-     * Adds a backup to a folder. Once that is complete, it deletes all but {@code keep} of this cluster's there, unless a
-     * table is damaged: they may be all that is left of it.
+     * Adds a backup to a folder. Once that is complete, it deletes all but {@code keep} of this cluster's there, and the
+     * objects that no backup needs, unless a table is damaged: they may be all that is left of it.
      */
-    public static Result take(ClusterConfig cluster, Path into, int keep, Tally tally) throws IOException {
+    public static Result take(ClusterConfig cluster, Path into, OptionalInt keep, Tally tally) throws IOException {
         BackupFolder folder = new BackupFolder(into);
         PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (Closeable _ = folder.lock();
@@ -118,44 +124,43 @@ public final class Backup {
                 CleanerHold hold = new CleanerHold(map)) {
             long startMillis = System.currentTimeMillis();
             OperatorMap.Records records = map.read();
-            Result result = new Backup(folder, store, tally, hold).write(cluster, records);
-            if (result.damaged().isEmpty()) {
-                map.set(LastBackup.FAMILY, "", new LastBackup(startMillis));
+            Shelf shelf = Shelf.of(folder);
+            Lineage lineage = Lineage.of(
+                    records.of(Identity.FAMILY).get(""),
+                    records.of(Lineage.ORIGIN).get(""),
+                    cluster.adminToken(),
+                    records.revision());
+            List<Shelf.Entry> own = shelf.entries().stream()
+                    .filter(new Ownership(lineage, records)::covers)
+                    .toList();
+            for (Shelf.Entry entry : own) {
+                if (entry.lineage().cluster() == null) {
+                    // Its history is named after an admin token, which may have been rotated since.
+                    lineage = lineage.after(entry.lineage());
+                }
             }
-            if (result.damaged().isEmpty() && folder.backups().size() > keep) {
-                Shelf.Entry latest = Shelf.Entry.of(result.file(), BackupFile.headerOf(result.file()));
-                List<Path> own = Shelf.of(folder).before(latest, entry -> isOwn(entry, latest.lineage(), records));
-                folder.delete(own.stream().skip(keep - 1).toList());
+            Result result = new Backup(folder, store, tally, hold).write(cluster, records, lineage);
+            if (!result.damaged().isEmpty()) {
+                return result;
             }
-            return result;
+            map.set(LastBackup.FAMILY, "", new LastBackup(startMillis));
+            if (keep.isEmpty()) {
+                return result;
+            }
+            List<Path> earlier =
+                    shelf.before(Shelf.Entry.of(result.file(), BackupFile.headerOf(result.file())), own::contains);
+            folder.delete(earlier.stream().skip(keep.getAsInt() - 1).toList());
+            return result.beside(shelf.entries().stream()
+                    .map(Shelf.Entry::file)
+                    .filter(file -> !earlier.contains(file))
+                    .toList());
         }
     }
 
-    /**
-     * Not even the cluster that this one was recovered from counts, since it may be alive. In release 0.1.0 an admin token
-     * outlived a recovery or a new format, so a backup without an identity must also fit this cluster's last recovery and
-     * its tenants' records, which hold the times of their making.
-     */
-    private static boolean isOwn(Shelf.Entry entry, Lineage own, OperatorMap.Records records) {
-        if (entry.lineage().cluster() != null) {
-            return entry.lineage().line().equals(own.line());
-        }
-        Recovered recovered = records.of(Recovered.FAMILY).get("");
-        try {
-            return (recovered == null || entry.revision() >= recovered.version())
-                    && BackupFile.headerOf(entry.file()).records().entrySet().stream()
-                            .filter(record -> record.getKey().startsWith("tenant/"))
-                            .allMatch(tenant -> Arrays.equals(
-                                    tenant.getValue(), records.values().get(tenant.getKey())));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private Result write(ClusterConfig cluster, OperatorMap.Records records) throws IOException {
+    private Result write(ClusterConfig cluster, OperatorMap.Records records, Lineage lineage) throws IOException {
         SortedMap<String, Pointer> pointers = records.of(Pointer.FAMILY);
         pointers.keySet().removeAll(damaged);
-        BackupFile.Header header = header(cluster, records, pointers.size());
+        BackupFile.Header header = header(cluster, records, lineage, pointers.size());
         Map<FileRef, String> objects = new LinkedHashMap<>();
         Path draft = folder.draft();
         try (BackupFile.Writer writer = new BackupFile.Writer(draft, header)) {
@@ -180,13 +185,20 @@ public final class Backup {
         if (damaged.size() > header.damaged().size()) {
             // The header comes first, and must say what follows.
             Files.delete(draft);
-            return write(cluster, records);
+            return write(cluster, records, lineage);
         }
         Path file = folder.backupAt(header.wallMillis());
         folder.complete(draft, file);
         int openUploads = records.of(Upload.FAMILY).size();
         return new Result(
-                file, records.revision(), pointers.size(), openUploads, tally.bytes(), reusedBytes, header.damaged());
+                file,
+                records.revision(),
+                pointers.size(),
+                openUploads,
+                tally.bytes(),
+                reusedBytes,
+                header.damaged(),
+                List.of());
     }
 
     private <T> Optional<T> unlessDamaged(String table, Supplier<T> read) {
@@ -205,10 +217,13 @@ public final class Backup {
         }
     }
 
-    private BackupFile.Header header(ClusterConfig cluster, OperatorMap.Records records, int tables) {
+    private BackupFile.Header header(ClusterConfig cluster, OperatorMap.Records records, Lineage lineage, int tables) {
         Map<String, byte[]> lasting = new TreeMap<>(records.values());
         lasting.keySet().removeIf(key -> LEFT_OUT.stream().anyMatch(family -> key.startsWith(family.prefix())));
         damaged.forEach(table -> lasting.remove(Placement.FAMILY.key(table)));
+        records.of(Horizon.FAMILY)
+                .forEach((name, horizon) -> lasting.put(
+                        Horizon.FAMILY.key(name), Horizon.FAMILY.encoder().apply(horizon.timeAlone())));
         long highestVersion = LongStream.concat(
                         records.of(Pointer.FAMILY).values().stream().mapToLong(Pointer::version),
                         records.of(Recovered.FAMILY).values().stream().mapToLong(Recovered::version))
@@ -219,11 +234,7 @@ public final class Backup {
                 System.currentTimeMillis(),
                 highestVersion,
                 tables,
-                Lineage.of(
-                        records.of(Identity.FAMILY).get(""),
-                        records.of(Lineage.ORIGIN).get(""),
-                        cluster.adminToken(),
-                        records.revision()),
+                lineage,
                 cluster.settings(),
                 lasting,
                 List.copyOf(damaged));

@@ -1,7 +1,9 @@
 package almanac.server.backup;
 
 import almanac.engine.Cbor;
+import almanac.engine.access.Tenant;
 import almanac.format.CorruptFileException;
+import almanac.server.node.OperatorMap;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -45,6 +48,10 @@ final class BackupFile {
         /** A backup of release 0.1.0 has no such list. */
         Header {
             damaged = Objects.requireNonNullElse(damaged, List.of());
+        }
+
+        Map<String, Tenant> tenants() {
+            return new OperatorMap.Records(revision, new TreeMap<>(records)).of(Tenant.FAMILY);
         }
 
         private Header of(AdminToken owner) {

@@ -38,6 +38,9 @@ import java.util.stream.Stream;
  * </pre>
  */
 record BackupFolder(Path path) {
+    /** The cure for a backup that can't be read. */
+    static final String SET_ASIDE = "Move it away, with a copy of objects/, where --keep would delete its files";
+
     private static final String BACKUP = ".backup";
     private static final String DRAFT = ".partial";
     private static final String RECOVERED = "recovered-at-";
@@ -109,7 +112,7 @@ record BackupFolder(Path path) {
     static boolean isIntact(Path copy, FileRef file) throws IOException {
         try (FileChannel channel = FileChannel.open(copy, READ);
                 Arena arena = Arena.ofConfined()) {
-            file.verify(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
+            file.verifyMapped(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
             return true;
         } catch (NoSuchFileException | CorruptFileException e) {
             return false;
@@ -125,7 +128,7 @@ record BackupFolder(Path path) {
                     needed.addAll(objectsOf(backup));
                 } catch (IOException | RuntimeException e) {
                     throw new BackupException("the new backup is complete, but --keep deleted nothing, since it can't"
-                            + " tell which files " + backup + " needs. Move that away. " + e.getMessage());
+                            + " tell which files " + backup + " needs. " + SET_ASIDE + ". " + e.getMessage());
                 }
             }
         }

@@ -6,6 +6,7 @@ import almanac.engine.catalog.Identity;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +20,21 @@ public record Lineage(@Nullable String cluster, String line, List<Span> spans) {
     /** In a recovered cluster, that of the backup which it came from. */
     static final Family<Lineage> ORIGIN = Family.of("origin", Lineage.class);
 
+    private static final String WITHOUT_IDENTITY = "admin-";
+
     /** A stretch of history without a fork, up to a revision. */
-    public record Span(String branch, long through) {}
+    public record Span(String branch, long through) {
+        /** A recovery by release 0.1.0 kept the branch's name, and shows only by the jump of its revision. */
+        private boolean includes(Span other) {
+            return branch.equals(other.branch)
+                    && through >= other.through
+                    && !(branch.startsWith(WITHOUT_IDENTITY) && through - other.through > VersionJump.LEAST_JUMP / 2);
+        }
+    }
 
     /** Release 0.1.0 told its clusters apart only by their admin tokens. This keeps a hash that serves nothing else. */
     static Lineage withoutIdentity(String adminToken, long revision) {
-        String line = "admin-" + HexFormat.of().formatHex(Sha256.of("backup lineage/" + adminToken), 0, 8);
+        String line = WITHOUT_IDENTITY + HexFormat.of().formatHex(Sha256.of("backup lineage/" + adminToken), 0, 8);
         return new Lineage(null, line, List.of(new Span(line, revision)));
     }
 
@@ -46,6 +56,16 @@ public record Lineage(@Nullable String cluster, String line, List<Span> spans) {
     /** Whether this holds all of the other's history. */
     boolean includes(Lineage other) {
         Span end = other.spans.getLast();
-        return spans.stream().anyMatch(span -> span.branch().equals(end.branch()) && span.through() >= end.through());
+        return spans.stream().anyMatch(span -> span.includes(end));
+    }
+
+    /** The same history, which is known to hold the earlier one's. */
+    Lineage after(Lineage earlier) {
+        return includes(earlier)
+                ? this
+                : new Lineage(
+                        cluster,
+                        line,
+                        Stream.concat(earlier.spans.stream(), spans.stream()).toList());
     }
 }

@@ -22,6 +22,7 @@ import almanac.format.Table;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.PrivateAuthority;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.Patiently;
 import almanac.server.node.Preflight;
@@ -32,6 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,10 +52,11 @@ import java.util.stream.Collectors;
 public final class Recovery {
     private static final int OBJECTS_AT_ONCE = 4;
 
-    /** There while the cluster's store holds nothing but part of a recovery, which may be run again. */
+    /** There while the cluster's store holds nothing but part of a recovery, which may be run again. It names the backup's line. */
     private static final String UNFINISHED = "recovery.unfinished";
 
-    public record Result(Path file, long backupMillis, int tables, long version, long suspendedTokens) {}
+    public record Result(
+            Path file, long backupMillis, int tables, long version, long suspendedTokens, boolean hasNewAuthority) {}
 
     private final Path file;
     private final BackupFolder folder;
@@ -90,7 +93,7 @@ public final class Recovery {
         if (!shelf.unreadable().isEmpty()) {
             throw new BackupException(
                     shelf.unreadable().getFirst() + " is damaged or of a later release, and may be the"
-                            + " newest. Move it away, or name the file that you mean."
+                            + " newest. " + BackupFolder.SET_ASIDE + ", or name the file that you mean."
                             + newest.stream().map(Recovery::describe).collect(Collectors.joining()));
         }
         if (newest.isEmpty()) {
@@ -124,7 +127,7 @@ public final class Recovery {
             });
         }
         objects.stream().gather(mapConcurrent(OBJECTS_AT_ONCE, this::verified)).forEach(tally::addBytes);
-        return new Result(file, header.wallMillis(), header.tables(), header.highestVersion(), 0);
+        return new Result(file, header.wallMillis(), header.tables(), header.highestVersion(), 0, false);
     }
 
     /** Refuses a cluster that has had a map, as far as its folder here shows. */
@@ -153,30 +156,46 @@ public final class Recovery {
     }
 
     /** The cluster's store must be running and empty, and no other node of it running. */
-    public Result into(ClusterConfig cluster, long version, Tally tally) throws IOException {
+    public Result into(ClusterConfig cluster, long leastVersion, Tally tally) throws IOException {
         requireNew(cluster);
         PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (CompressingStore store = ObjectStores.open(cluster, network)) {
-            if (!isUnfinished(cluster)) {
-                if (!Preflight.isUnused(store, cluster, network)) {
-                    throw inUse(cluster);
-                }
-                Disk.replace(cluster.folder().resolve(UNFINISHED), "", "rw-r--r--");
-            }
+            begin(cluster, store, network);
+            // An earlier attempt may have chosen a higher one, and its segments must count as old claims.
+            long version = Math.max(leastVersion, Segments.firstUnused(store));
             folder.noteRecovery(version);
             RecoveredRecords records = new RecoveredRecords(header, version);
             placeAnew(records, cluster);
             PointerStore.Changes map = records.at(load(store, records, version, tally));
             // The folder may be the lost cluster's own, emptied of its nodes.
-            if (header.lineage().includes(Lineage.withoutIdentity(cluster.adminToken(), 0))) {
-                cluster.adminTokenFile().renew();
-            }
+            cluster.adminTokenFile().renew();
+            cluster.secretFile().renew();
+            boolean hasNewAuthority = PrivateAuthority.renewIfOlder(cluster, Instant.ofEpochMilli(header.wallMillis()));
             cluster.with(Role.POINTER).forEach(node -> PointerService.format(cluster, node, map));
             Files.delete(cluster.folder().resolve(UNFINISHED));
             // If the mark came back, a second recovery could write over the cluster.
             Disk.sync(cluster.folder());
-            return new Result(file, header.wallMillis(), header.tables(), version, records.suspendedTokens());
+            return new Result(
+                    file, header.wallMillis(), header.tables(), version, records.suspendedTokens(), hasNewAuthority);
         }
+    }
+
+    /** Another line's objects may have the names of this one's, and a name that is taken may keep its content. */
+    private void begin(ClusterConfig cluster, CompressingStore store, PeerNetwork network) throws IOException {
+        Path mark = cluster.folder().resolve(UNFINISHED);
+        String line = header.lineage().line();
+        if (!Preflight.isUnused(store, cluster, network)) {
+            if (!isUnfinished(cluster)) {
+                throw inUse(cluster);
+            }
+            String begun = Files.readString(mark);
+            if (!begun.isEmpty() && !begun.equals(line)) {
+                throw new BackupException(
+                        "the store holds part of a recovery of line " + begun + ", and this backup is of line " + line
+                                + ". Empty the store nodes' folders or the bucket, and run it again");
+            }
+        }
+        Disk.replace(mark, line, "rw-r--r--");
     }
 
     /** Fills the store, enters the tables in the records, and returns the revision at which the map starts. */
@@ -279,6 +298,7 @@ public final class Recovery {
 
     private static BackupException inUse(ClusterConfig cluster) {
         return new BackupException("the cluster of " + cluster.folder() + " has been formatted or holds data, and was"
-                + " left as it is. Recover into a new folder, with empty store nodes or an empty bucket");
+                + " left as it is. Recover into a new folder, with empty store nodes or an empty bucket."
+                + " If a recovery into it had only the nodes left to start, run `almanac up` instead");
     }
 }

@@ -8,9 +8,13 @@ import almanac.format.Address;
 import almanac.format.Encoder;
 import almanac.format.FileRef;
 import almanac.server.node.Patiently;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Puts a recovery's small files into segments, as if claims had written and folded them. */
 final class Segments {
+    private static final int PAGE = 1000;
+
     private final ObjectStore store;
     private final Tally tally;
     private final Encoder open = new Encoder(1 << 20);
@@ -21,6 +25,24 @@ final class Segments {
         this.store = store;
         this.claim = firstClaim;
         this.tally = tally;
+    }
+
+    /** A claim above those of all segments in the store. */
+    static long firstUnused(ObjectStore store) {
+        return Stream.iterate(
+                        pageAfter(store, ""),
+                        page -> !page.isEmpty(),
+                        page -> pageAfter(store, page.getLast().name()))
+                .flatMap(List::stream)
+                .map(ObjectStore.Listed::name)
+                .filter(ObjectNames::isOurs)
+                .mapToLong(name -> ObjectNames.owner(name) + 1)
+                .max()
+                .orElse(0);
+    }
+
+    private static List<ObjectStore.Listed> pageAfter(ObjectStore store, String name) {
+        return Patiently.await(() -> store.list(ObjectNames.SEGMENTS, name, PAGE));
     }
 
     int position() {

@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import almanac.engine.access.Tenant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,10 +15,35 @@ import java.util.function.Predicate;
  * @param unreadable those that are damaged or of a later release, so that nothing is known of them
  */
 record Shelf(List<Entry> entries, List<Path> unreadable) {
-    /** A backup's header, less its bulk. */
-    record Entry(Path file, Lineage lineage, long revision, long wallMillis, long highestVersion) {
+    /**
+     * A backup's header, less its bulk.
+     *
+     * @param firstTenantMillis for a backup without an identity, when its oldest tenant was made. Otherwise 0
+     */
+    record Entry(
+            Path file, Lineage lineage, long revision, long wallMillis, long highestVersion, long firstTenantMillis) {
         static Entry of(Path file, BackupFile.Header header) {
-            return new Entry(file, header.lineage(), header.revision(), header.wallMillis(), header.highestVersion());
+            long firstTenantMillis = header.lineage().cluster() != null
+                    ? 0
+                    : header.tenants().values().stream()
+                            .mapToLong(Tenant::createdMillis)
+                            .min()
+                            .orElse(0);
+            return new Entry(
+                    file,
+                    header.lineage(),
+                    header.revision(),
+                    header.wallMillis(),
+                    header.highestVersion(),
+                    firstTenantMillis);
+        }
+
+        /** A cluster of release 0.1.0 that was formatted anew kept its admin token, and shows only by its tenants. */
+        private boolean holds(Entry other) {
+            return lineage.includes(other.lineage)
+                    && (firstTenantMillis == 0
+                            || other.firstTenantMillis == 0
+                            || firstTenantMillis == other.firstTenantMillis);
         }
     }
 
@@ -38,10 +64,8 @@ record Shelf(List<Entry> entries, List<Path> unreadable) {
     List<Entry> newest() {
         List<Entry> newest = new ArrayList<>();
         for (Entry entry : entries) {
-            boolean passed = entries.stream()
-                    .anyMatch(other -> other.lineage().includes(entry.lineage())
-                            && !entry.lineage().includes(other.lineage()));
-            if (!passed && newest.stream().noneMatch(twin -> twin.lineage().includes(entry.lineage()))) {
+            boolean passed = entries.stream().anyMatch(other -> other.holds(entry) && !entry.holds(other));
+            if (!passed && newest.stream().noneMatch(twin -> twin.holds(entry))) {
                 newest.add(entry);
             }
         }
@@ -52,7 +76,7 @@ record Shelf(List<Entry> entries, List<Path> unreadable) {
     List<Path> before(Entry latest, Predicate<Entry> isOwn) {
         return entries.stream()
                 .filter(entry -> !entry.file().equals(latest.file()))
-                .filter(entry -> latest.lineage().includes(entry.lineage()) && isOwn.test(entry))
+                .filter(entry -> latest.holds(entry) && isOwn.test(entry))
                 .sorted(Comparator.comparingLong(Entry::revision).reversed())
                 .map(Entry::file)
                 .toList();

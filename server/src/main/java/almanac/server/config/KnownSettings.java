@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Every name that {@code settings} in cluster.json may hold. Each default lies with the code that reads the setting. */
-final class KnownSettings {
+public final class KnownSettings {
     private static final long TEN_YEARS_SECONDS = 10L * 366 * 24 * 60 * 60;
 
     private static final String ON_CLASH = "on_clash";
@@ -67,6 +67,16 @@ final class KnownSettings {
         if (range != null && !isWithin(value, range)) {
             throw new IllegalArgumentException("the setting %s must be a whole number from %d to %d, not '%s'"
                     .formatted(name, range.least(), range.most(), value));
+        }
+    }
+
+    /** An earlier release may have taken a setting that this one doesn't. */
+    public static boolean accepts(String name, String value) {
+        try {
+            check(name, value);
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
         }
     }
 

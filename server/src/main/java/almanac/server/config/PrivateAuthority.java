@@ -84,6 +84,30 @@ public final class PrivateAuthority {
         return isOwn ? Optional.of(authority.keyBeside()).filter(Files::exists) : Optional.empty();
     }
 
+    /**
+     * Replaces the authority and the hosts' certificates if the authority is the cluster's own, and was there at that time.
+     *
+     * @return whether it did
+     */
+    public static boolean renewIfOlder(ClusterConfig cluster, Instant time) throws IOException {
+        PrivateAuthority authority = new PrivateAuthority(cluster);
+        if (!cluster.usesTls()
+                || cluster.settings().keySet().stream().anyMatch(name -> name.startsWith("tls_"))
+                || read(authority.certificateFile, X509CertificateHolder.class)
+                        .getNotBefore()
+                        .toInstant()
+                        .plus(CLOCK_SLACK)
+                        .isAfter(time)) {
+            return false;
+        }
+        for (NodeConfig node : cluster.nodes()) {
+            Files.deleteIfExists(TlsFiles.of(cluster, node.host()).certificate());
+        }
+        Files.delete(authority.certificateFile);
+        issueMissing(cluster);
+        return true;
+    }
+
     private Path keyFile() throws IOException {
         return Files.exists(keyInside) ? keyInside : keyBeside();
     }

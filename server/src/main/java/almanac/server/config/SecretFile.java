@@ -62,7 +62,9 @@ public record SecretFile(Path path) {
     /** For a cluster that is stopped. */
     public void renew() throws IOException {
         write(path, random());
-        Files.deleteIfExists(rotationPath());
+        if (Files.exists(rotationPath())) {
+            retireOld();
+        }
     }
 
     private List<String> inRotation() {

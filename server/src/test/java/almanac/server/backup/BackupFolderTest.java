@@ -3,7 +3,10 @@ package almanac.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.Cbor;
+import almanac.engine.access.Tenant;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +31,7 @@ class BackupFolderTest {
             records.put("placement/tenant-%03d/skus-%03d".formatted(table / 100, table % 100), new byte[1]);
         }
         Path file = folder.backupAt(0);
-        folder.complete(draft(0, records), file);
+        folder.complete(draft(1, 0, records), file);
 
         assertThat(BackupFile.headerOf(file).records().keySet()).isEqualTo(records.keySet());
         assertThat(Recovery.of(folder.path()).verify(new Tally()).file()).isEqualTo(file);
@@ -36,7 +39,7 @@ class BackupFolderTest {
 
     @Test
     void backupThatCannotBeReadBackGetsNoName() throws IOException {
-        Path lackingItsTable = draft(1, Map.of());
+        Path lackingItsTable = draft(1, 1, Map.of());
 
         assertThatThrownBy(() -> folder.complete(lackingItsTable, folder.backupAt(0)))
                 .isInstanceOf(BackupException.class)
@@ -44,10 +47,39 @@ class BackupFolderTest {
         assertThat(folder.backups()).isEmpty();
     }
 
-    private Path draft(int tables, Map<String, byte[]> records) throws IOException {
+    @Test
+    void drillOfReleaseOneIsNotTakenForTheClusterThatItCameFrom() throws IOException {
+        withoutIdentity(10, 1);
+        Path drill = withoutIdentity(10 + VersionJump.LEAST_JUMP, 1);
+        Path real = withoutIdentity(20, 1);
+
+        assertThatThrownBy(() -> Recovery.of(folder.path()))
+                .hasMessageContainingAll("several clusters", drill.toString(), real.toString());
+        Files.delete(drill);
+        assertThat(Recovery.of(folder.path()).verify(new Tally()).file()).isEqualTo(real);
+    }
+
+    @Test
+    void clusterOfReleaseOneIsNotTakenForTheOneThatWasFormattedInItsFolder() throws IOException {
+        Path former = withoutIdentity(1000, 1);
+        Path present = withoutIdentity(20, 2);
+
+        assertThatThrownBy(() -> Recovery.of(folder.path()))
+                .hasMessageContainingAll("several clusters", former.toString(), present.toString());
+    }
+
+    private Path withoutIdentity(long revision, long tenantMillis) throws IOException {
+        Tenant tenant = new Tenant(tenantMillis, Tenant.State.LIVE, List.of());
+        Path file = folder.backupAt(0);
+        folder.complete(draft(revision, 0, Map.of("tenant/acme", Cbor.encode(tenant))), file);
+        return file;
+    }
+
+    private Path draft(long revision, int tables, Map<String, byte[]> records) throws IOException {
         Path draft = folder.draft();
-        Lineage lineage = Lineage.withoutIdentity("admin", 1);
-        new BackupFile.Writer(draft, new BackupFile.Header(1, 0, 0, tables, lineage, Map.of(), records, List.of()))
+        Lineage lineage = Lineage.withoutIdentity("admin", revision);
+        new BackupFile.Writer(
+                        draft, new BackupFile.Header(revision, 0, 0, tables, lineage, Map.of(), records, List.of()))
                 .close();
         return draft;
     }

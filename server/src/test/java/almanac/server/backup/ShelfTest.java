@@ -49,8 +49,8 @@ class ShelfTest {
 
     @Test
     void backupWithoutAnIdentityBelongsToTheClusterOfItsAdminToken() {
-        Shelf.Entry own = new Shelf.Entry(Path.of("own"), Lineage.withoutIdentity("first", 10), 10, 0, 0);
-        Shelf.Entry other = new Shelf.Entry(Path.of("other"), Lineage.withoutIdentity("other", 10), 10, 0, 0);
+        Shelf.Entry own = new Shelf.Entry(Path.of("own"), Lineage.withoutIdentity("first", 10), 10, 0, 0, 0);
+        Shelf.Entry other = new Shelf.Entry(Path.of("other"), Lineage.withoutIdentity("other", 10), 10, 0, 0, 0);
         Shelf.Entry latest = entry("2027", PROD, null, 20);
         assertThat(shelf(own, other, latest).before(latest, _ -> true)).containsExactly(own.file());
     }
@@ -62,7 +62,7 @@ class ShelfTest {
     /** The line's name also serves as its admin token. */
     private static Shelf.Entry entry(String year, Identity identity, Lineage origin, long revision) {
         Lineage lineage = Lineage.of(identity, origin, identity.line(), revision);
-        return new Shelf.Entry(Path.of(year), lineage, revision, Long.parseLong(year), 0);
+        return new Shelf.Entry(Path.of(year), lineage, revision, Long.parseLong(year), 0, 0);
     }
 
     private static Shelf shelf(Shelf.Entry... entries) {

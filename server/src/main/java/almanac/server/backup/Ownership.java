@@ -1,0 +1,51 @@
+package almanac.server.backup;
+
+import almanac.engine.access.Tenant;
+import almanac.engine.catalog.Recovered;
+import almanac.server.node.OperatorMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+
+/**
+ * Tells a cluster's own backups from others'. Not even the cluster that this one was recovered from counts, since it may be alive.
+ *
+ * @param records the cluster's map
+ */
+record Ownership(Lineage lineage, OperatorMap.Records records) {
+    boolean covers(Shelf.Entry entry) {
+        return entry.lineage().cluster() == null
+                ? coversWithoutIdentity(entry)
+                : entry.lineage().line().equals(lineage.line());
+    }
+
+    /**
+     * In release 0.1.0 an admin token outlived a recovery or a new format, and it may have been rotated since. So the backup
+     * must lie between this cluster's last recovery and now, and its tenants must have been made when this cluster's were.
+     */
+    private boolean coversWithoutIdentity(Shelf.Entry entry) {
+        Recovered recovered = records.of(Recovered.FAMILY).get("");
+        if (entry.revision() > records.revision() || (recovered != null && entry.revision() < recovered.version())) {
+            return false;
+        }
+        Map<String, Tenant> present = records.of(Tenant.FAMILY);
+        boolean hasEvidence = lineage.includes(entry.lineage());
+        for (Map.Entry<String, Tenant> saved : tenantsOf(entry).entrySet()) {
+            Tenant tenant = present.get(saved.getKey());
+            if (tenant != null && tenant.createdMillis() == saved.getValue().createdMillis()) {
+                hasEvidence = true;
+            } else if (tenant == null || tenant.deletions().isEmpty()) {
+                return false;
+            }
+        }
+        return hasEvidence;
+    }
+
+    private static Map<String, Tenant> tenantsOf(Shelf.Entry entry) {
+        try {
+            return BackupFile.headerOf(entry.file()).tenants();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
