@@ -154,11 +154,16 @@ public final class Tokens {
         });
         Token stored = catalog.read(Token.FAMILY, id).get();
         String token = derive(id, idempotencyKey, stored.salt());
-        if (!stored.grant().equals(grant)
-                || !Objects.equals(stored.name(), name)
-                || !MessageDigest.isEqual(Sha256.of(token), stored.hash())) {
+        if (!stored.grant().equals(grant) || !Objects.equals(stored.name(), name)) {
             throw ErrorCode.IDEMPOTENCY_KEY_REUSED.because(
                     "This Idempotency-Key made another token. Use a new key for each token.");
+        }
+        if (!MessageDigest.isEqual(Sha256.of(token), stored.hash())) {
+            throw ErrorCode.CONFLICT
+                    .because("This Idempotency-Key made the token " + id
+                            + " under an earlier admin token, so it can't be shown again."
+                            + " If you have lost it, revoke it and make another under a new key.")
+                    .with("id", id);
         }
         return new Issued(id, token);
     }

@@ -5,6 +5,7 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
@@ -109,6 +110,17 @@ class RevocationsTest {
     }
 
     /** Returns once every mirror has it. */
+    @Test
+    void retryOfIssuingAfterARotationIsToldWhichTokenItMade() {
+        Scene.small(scene -> {
+            Tokens.Issued token = issue(scene);
+            scene.front.engine.tokens().useAdminTokens(List.of("rotated"));
+
+            assertRefused(ErrorCode.CONFLICT, () -> issue(scene));
+            assertThatThrownBy(() -> issue(scene)).hasMessageContainingAll(token.id(), "admin token");
+        });
+    }
+
     private static Tokens.Issued issue(Scene scene) {
         Tokens.Issued token =
                 scene.call(engine -> engine.tokens().issue(TABLE.tenant(), Grant.Access.WRITE, null, "key", "salt"));

@@ -32,8 +32,9 @@ final class UploadReplies {
             reply.put("mode", result.mode().name().toLowerCase(Locale.ROOT));
         }
         reply.put("rows", result.rows());
-        reply.put("previous_rows", result.previousRows());
+        // A result that 0.1.0 saved has neither.
         if (result.schema() != null) {
+            reply.put("previous_rows", result.previousRows());
             KeyFields.write(result.schema(), reply);
         }
         reply.put("rebased_edits", result.edits().rebased());
