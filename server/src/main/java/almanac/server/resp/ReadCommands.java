@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the commands that read rows, and runs those that can't be answered among others. One for each loop. */
@@ -60,12 +61,14 @@ final class ReadCommands {
     }
 
     /** Runs the only command of these. Writes its reply and returns null, or returns what is still to come of it. */
-    Session.@Nullable Later runAlone(Reads reads, long waitMillis, long sinceNanos) {
+    Session.@Nullable Later runAlone(Reads reads, long waitEndNanos, long sinceNanos) {
         Read read = reads.commands.getFirst();
         reads.probe(engine.lookups());
         // It may have been put off, and may now wait. Rows that are newer than the token's end must not leave.
         engine.tokens().requireStillHolds(read.grant());
-        boolean settled = reads.isSettled(read);
+        OpenReads open = read.asker().openReads;
+        boolean settled = reads.isSettled(read)
+                && reads.parts.stream().noneMatch(part -> part.table.name != null && open.has(part.table.name));
         int[] next = {0};
         BooleanSupplier steps = () -> {
             next[0] = replies.write(reads, read, next[0]);
@@ -82,10 +85,15 @@ final class ReadCommands {
         List<CompletableFuture<?>> asked = new ArrayList<>();
         boolean isLarge = settled;
         for (Part part : reads.parts) {
-            if (!part.isSettled()) {
-                TableName table = requireNonNull(part.table.name);
-                isLarge |= engine.lookups().isHere(table, part.minVersion);
-                asked.add(ask(part, new Lookups.Lookup(table, part.keys(), part.minVersion, waitMillis), allowance));
+            TableName table = part.table.name;
+            if (table != null && (!part.isSettled() || open.has(table))) {
+                isLarge |= !part.isSettled() && engine.lookups().isHere(table, part.minVersion);
+                CompletableFuture<?> first =
+                        part.isSettled() ? CompletableFuture.completedFuture(part) : ask(part, waitEndNanos, allowance);
+                // Rows that are asked for again take the place of the first, and don't add to the reply's size.
+                Supplier<CompletableFuture<?>> again = () ->
+                        ask(part, waitEndNanos, new Allowance(engine.node().scheduler(), charge));
+                asked.add(open.add(table, part, first, again));
             }
         }
         CompletableFuture<Void> all = CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new));
@@ -96,7 +104,10 @@ final class ReadCommands {
         return new Session.Later(reply, reads.keyCount(), isLarge, charge);
     }
 
-    private CompletableFuture<?> ask(Part part, Lookups.Lookup lookup, Allowance allowance) {
+    private CompletableFuture<?> ask(Part part, long waitEndNanos, Allowance allowance) {
+        long waitMillis = Math.max(0, Math.ceilDiv(waitEndNanos - System.nanoTime(), 1_000_000));
+        Lookups.Lookup lookup =
+                new Lookups.Lookup(requireNonNull(part.table.name), part.keys(), part.minVersion, waitMillis);
         return engine.run(() -> engine.lookups().lookup(lookup, allowance)).handle((answer, failure) -> {
             part.answer = answer;
             part.problem = failure == null ? null : Failures.problemOf(failure);

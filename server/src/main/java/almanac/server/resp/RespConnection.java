@@ -3,7 +3,9 @@ package almanac.server.resp;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.admit.Charge;
+import almanac.engine.serve.Lookups;
 import almanac.server.http.Failures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a connection's commands and sends their replies in order, with one flush for each {@link Turn}. Commands behind one that
- * waits still run, up to a bound; at that bound, or when the client doesn't read, the connection stops reading. What its
+ * waits still run, up to a bound; at that bound, or for a while if the client doesn't read, the connection stops reading. What its
  * buffers hold between turns is charged to its token's tenant, and it is ended if they grow past that one's share.
  */
 final class RespConnection extends ChannelInboundHandlerAdapter {
@@ -41,6 +43,17 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** With this much input ahead of it, a connection reads no more. */
     private static final int AHEAD_BYTES = 64 << 10;
 
+    /** A client that has read nothing for this long may be one that writes all of a pipeline first. */
+    private static final long READ_ON_MILLIS = 1000;
+
+    /** Of such a pipeline, a connection holds up to this part of the node's budget, and this many bytes. */
+    private static final int PART_OF_BUDGET = 8;
+
+    private static final int MOST_AHEAD_BYTES = 256 << 20;
+
+    final OpenReads openReads = new OpenReads();
+
+    private final Arrivals arrivals = new Arrivals(TimeUnit.MILLISECONDS.toNanos(Lookups.MAX_WAIT_MILLIS));
     private final RespParser parser = new RespParser();
     /** Commands that were read, and then found no room. They come before the parser's. */
     private final Deque<Supplier<Session.@Nullable Later>> putOff = new ArrayDeque<>(0);
@@ -52,6 +65,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
 
     private @Nullable ScheduledFuture<?> stallCheck;
+    /** Set while the client reads nothing. Once it has run, the connection reads on all the same. */
+    private @Nullable ScheduledFuture<?> readOn;
+
+    private boolean readsOn;
     private @Nullable Charge charge;
     /** Whether the socket has taken nothing of the unsent replies since the last check. */
     private boolean stuck;
@@ -105,12 +122,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         ByteBuf bytes = (ByteBuf) message;
         try {
             if (!ending) {
+                arrivals.add(bytes.readableBytes(), turn.arrivalNanos());
                 parser.feed(bytes);
             }
         } finally {
             bytes.release();
         }
         if (parser.unreadBytes() > AHEAD_BYTES) {
+            // At least until the end of the turn, which charges it.
             setReading(false);
         }
         resumeSoon();
@@ -139,6 +158,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
             stuck = false;
+            readsOn = false;
+            if (readOn != null) {
+                readOn.cancel(false);
+                readOn = null;
+            }
             resumeSoon();
         }
     }
@@ -168,6 +192,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             replies.sendReady();
         }
         session.checkToken();
+        openReads.forgetEnded();
         while (!putOff.isEmpty() && replies.hasRoom() && !isSpent()) {
             reply(putOff.remove());
         }
@@ -204,15 +229,20 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     /** Runs one of those that were gathered as a command of its own. */
     void runAlone(Reads read) {
-        long waitMillis = session.waitMillis();
+        long waitEndNanos = waitEndNanos();
         long sinceNanos = arrivalNanos;
-        runOrPutOff(() -> turn.commands.runAlone(read, waitMillis, sinceNanos));
+        runOrPutOff(() -> turn.commands.runAlone(read, waitEndNanos, sinceNanos));
     }
 
     void close() {
         ending = true;
         replies.discard();
         channel.close();
+    }
+
+    /** For the command that the parser is at, or one shortly before it. */
+    private long waitEndNanos() {
+        return arrivals.nanosOf(parser.unreadBytes()) + TimeUnit.MILLISECONDS.toNanos(session.waitMillis());
     }
 
     private boolean mayRun() {
@@ -251,7 +281,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
                 } finally {
                     alone.closeParts();
                 }
-                return turn.commands.runAlone(alone, session.waitMillis(), arrivalNanos);
+                return turn.commands.runAlone(alone, waitEndNanos(), arrivalNanos);
             });
         }
     }
@@ -351,7 +381,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** The last reply is followed by a half close: a full one, with input unread, could destroy it on its way. */
     private void flush() {
         boolean needsFlush = replies.sendStaged();
-        setReading(ending || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES)));
+        watchForDeepPipeline();
+        // Netty takes a read after the end of the input for the end of the connection.
+        setReading(!inputEnded
+                && (ending || readsOn || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
         boolean over = ending && replies.isEmpty() && putOff.isEmpty();
         if (!over) {
             // A flush is also what tells the handler of idle connections that this is none.
@@ -370,6 +403,36 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             ended = true;
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
         }
+    }
+
+    /** A client that is blocked in its write would never read, and each side would wait for the other. */
+    private void watchForDeepPipeline() {
+        if (readOn == null && !channel.isWritable() && session.hasToken()) {
+            Runnable start = () -> {
+                readsOn = true;
+                resumeSoon();
+            };
+            readOn = channel.eventLoop().schedule(start, READ_ON_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        if (readsOn && !ending) {
+            long mostBytes = Math.min(session.budget().bytes() / PART_OF_BUDGET, MOST_AHEAD_BYTES);
+            if (parser.unreadBytes() > mostBytes) {
+                refuseRest(ErrorCode.TOO_LARGE.because("This node holds at most " + (mostBytes >> 20)
+                        + " MiB of a pipeline whose replies aren't read. Send fewer commands at a time."));
+            }
+        }
+    }
+
+    /** Drops the commands that have yet to run. Those before them get their replies, and the error comes last. */
+    private void refuseRest(AlmanacException refusal) {
+        parser.discard();
+        session.dropTransactions();
+        waiting = null;
+        putOff.add(() -> {
+            throw refusal;
+        });
+        ending = true;
+        resumeSoon();
     }
 
     private void setReading(boolean wanted) {
@@ -394,17 +457,10 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         if (more < 0 || ending) {
             charge.force(more);
         } else if (!charge.tryAdd(more)) {
-            if (unsent > 0) {
+            if (unsent > 0 && !readsOn) {
                 drop();
             } else {
-                parser.discard();
-                session.dropTransactions();
-                waiting = null;
-                putOff.add(() -> {
-                    throw session.budget().refusal();
-                });
-                ending = true;
-                resumeSoon();
+                refuseRest(session.budget().refusal());
             }
         }
     }

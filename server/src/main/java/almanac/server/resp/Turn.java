@@ -88,9 +88,14 @@ final class Turn {
         if (!gathered.commands.isEmpty()) {
             gathered.probe(lookups);
             long nowNanos = System.nanoTime();
+            // A connection's reads lie together. Once one has looked anew, what was found for the next may be older.
+            RespConnection lookedAnew = null;
             for (Read read : gathered.commands) {
-                if (!read.asker().isKeepingUp() || !gathered.isSettled(read) || !answerWhole(read, nowNanos)) {
-                    read.asker().runAlone(gathered.only(read, lookups));
+                RespConnection asker = read.asker();
+                boolean isInOrder = asker.isKeepingUp() && asker.openReads.isEmpty() && !asker.equals(lookedAnew);
+                if (!isInOrder || !gathered.isSettled(read) || !answerWhole(read, nowNanos)) {
+                    lookedAnew = asker;
+                    asker.runAlone(gathered.only(read, lookups));
                 }
             }
         }
