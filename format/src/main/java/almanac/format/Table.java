@@ -43,6 +43,13 @@ public record Table(Snapshot snapshot, Base base) {
         return base.file().bytes() + Run.bytes(snapshot.edits());
     }
 
+    /** Every file that its snapshot or its base names. */
+    public List<FileRef> files() {
+        List<FileRef> all = snapshot.files();
+        all.addAll(base.files());
+        return all;
+    }
+
     /** Its keyed files, newest first. The row files lie beneath them. */
     public List<Layer> layers() {
         return layers(snapshot.edits(), base.file());

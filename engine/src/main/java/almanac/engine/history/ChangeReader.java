@@ -82,7 +82,7 @@ final class ChangeReader {
                 more,
                 entries.isEmpty()
                         ? null
-                        : () -> History.unlessExpired(() -> {
+                        : () -> History.unlessExpired(node, name, () -> {
                             charge.giveBack(rowBytes);
                             rowBytes = 0;
                             List<Reads.Change> rest = new ArrayList<>();

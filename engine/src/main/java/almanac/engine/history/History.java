@@ -8,6 +8,7 @@ import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectWriter;
 import almanac.format.Base;
@@ -16,7 +17,9 @@ import almanac.format.FileRef;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +45,42 @@ public final class History {
         this.paged = new PagedVersions(node.scheduler(), node.settings().cleaningMillis());
     }
 
-    /** The cleaner may take files from under a reader that holds no pin. */
-    public static <T> T unlessExpired(Supplier<T> read) {
+    /** The cleaner may take files from under a reader that holds no pin. It never takes those of the current snapshot. */
+    public static <T> T unlessExpired(Node node, TableName name, Supplier<T> read) {
         try {
-            return read.get();
+            return node.damage().explaining(name, read);
         } catch (MissingObjectException e) {
             throw expired();
         }
+    }
+
+    /** As {@link #unlessExpired(Node, TableName, Supplier)}, for a read of any version's rows. */
+    <T> T unlessExpired(TableName name, long version, Supplier<T> read) {
+        return unlessExpired(node, name, () -> explaining(name, version, read));
+    }
+
+    /** Runs a read of a version, and throws {@code TABLE_DAMAGED} if it fails because the store has lost files of that. */
+    public <T> T explaining(TableName name, long version, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (RuntimeException e) {
+            if (Damage.isLoss(e)) {
+                checkStored(name, version, Damage.Check.LAST_BYTE, this::filesOfRows);
+            }
+            throw e;
+        }
+    }
+
+    /** Reads what a version's last file has beyond the current one, and throws {@code TABLE_DAMAGED} if it can't. */
+    public void checkFile(TableName name, long version) {
+        Set<FileRef> current = Set.copyOf(node.table(name).base().file().files());
+        checkStored(
+                name,
+                version,
+                Damage.Check.WHOLE,
+                table -> table.base().file().files().stream()
+                        .filter(file -> !current.contains(file))
+                        .toList());
     }
 
     /** The latest committed state of a name that is or was a table. */
@@ -76,11 +108,14 @@ public final class History {
         if (!paged.has(name, version)) {
             try {
                 return read.apply(stored);
-            } catch (MissingObjectException _) {
-                // Either a remnant stands in for a run, or the pin finds that the version has expired.
+            } catch (RuntimeException e) {
+                // A remnant stands in for a run, or the next read finds that the version has expired or is damaged.
+                if (!Damage.isLoss(e)) {
+                    throw e;
+                }
             }
         }
-        return unlessExpired(() -> paged.read(name, version, () -> pin(name, version), read));
+        return unlessExpired(name, version, () -> paged.read(name, version, () -> pin(name, version), read));
     }
 
     /**
@@ -88,7 +123,8 @@ public final class History {
      * may be gone: read those through {@link #reading} or {@link #pin}.
      */
     public Table at(TableName name, long version) {
-        return unlessExpired(() -> node.snapshots().withBase(node.snapshots().snapshot(locateRows(name, version))));
+        return unlessExpired(
+                node, name, () -> node.snapshots().withBase(node.snapshots().snapshot(locateRows(name, version))));
     }
 
     /** The bases that a table has had after a version, newest first. Null if the history no longer has them all. */
@@ -110,11 +146,11 @@ public final class History {
 
     /** Pins a version of a table that existed then. Whoever commits its edits again copies them. */
     public Pinned pin(TableName name, long version) {
-        FileRef stored = unlessExpired(() -> locateRows(name, version));
+        FileRef stored = unlessExpired(node, name, () -> locateRows(name, version));
         Claims.Held claim = node.claims().open(stored);
         try {
             // Still retained with the pin in place, so any cleaner either saw it retained or sees the pin.
-            return unlessExpired(() -> {
+            return unlessExpired(node, name, () -> {
                 Table table = node.snapshots().withBase(node.snapshots().snapshot(stored));
                 locateRows(name, version);
                 if (!table.exists()) {
@@ -182,6 +218,28 @@ public final class History {
     static AlmanacException expired() {
         return ErrorCode.VERSION_EXPIRED.because(
                 "That version is no longer in the history. The table's oldest_version says how far back it goes.");
+    }
+
+    /** What a retained version names before and after a failed read was owed throughout. */
+    private void checkStored(TableName name, long version, Damage.Check check, Function<Table, List<FileRef>> files) {
+        Set<FileRef> lost = node.damage().lostAmong(files.apply(at(name, version)), check);
+        if (lost.isEmpty()) {
+            return;
+        }
+        node.catalog().sync();
+        if (!Collections.disjoint(lost, files.apply(at(name, version)))) {
+            throw ErrorCode.TABLE_DAMAGED.because("The store has lost files of version " + version
+                    + ", so that can't be read or brought back. Choose another version, or upload its file again.");
+        }
+    }
+
+    /** Without the runs that remnants stand in for. */
+    private List<FileRef> filesOfRows(Table table) {
+        List<FileRef> files = table.base().files();
+        table.snapshot().edits().stream()
+                .filter(run -> Remnant.find(node, run) == null)
+                .forEach(run -> files.addAll(run.files()));
+        return files;
     }
 
     private FileRef locateRows(TableName name, long version) {

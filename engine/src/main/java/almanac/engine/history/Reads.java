@@ -103,7 +103,7 @@ public final class Reads {
         }
         long from = cursor == null ? latest.version() : Page.numbers(cursor, 1)[0];
         charge.awaitInTurn(COMMIT_BYTES * Math.min(limit, latest.version()));
-        return History.unlessExpired(() -> {
+        return History.unlessExpired(node, name, () -> {
             List<Committed> commits = new ArrayList<>();
             Snapshot snapshot = history.find(latest, from);
             while (snapshot != null && !isOfFormerTenant(snapshot)) {
@@ -135,7 +135,7 @@ public final class Reads {
         Table current = node.table(name);
         Snapshot latest = current.snapshot();
         long last = Math.min(latest.version(), after + Math.min(limit, MAX_COMMITS_PER_PAGE));
-        return History.unlessExpired(() -> {
+        return History.unlessExpired(node, name, () -> {
             charge.awaitInTurn(COMMIT_BYTES * (last - after));
             Deque<Snapshot> snapshots = new ArrayDeque<>();
             Snapshot snapshot = latest;
@@ -192,7 +192,7 @@ public final class Reads {
         Table table = history.existing(name);
         charge.awaitInTurn(keys.size()
                 * (PageCost.ROW_BYTES + (long) Long.BYTES * table.schema().cellCount()));
-        return History.unlessExpired(() -> new HeldEdits(node, name, table, false, charge).marks(keys));
+        return History.unlessExpired(node, name, () -> new HeldEdits(node, name, table, false, charge).marks(keys));
     }
 
     /** For each key its own row at that version, or null. */
@@ -223,7 +223,7 @@ public final class Reads {
         // Before the pin, which is a write to the log.
         Export export = new Export(node, wanted == latest.version() ? latest : history.at(name, wanted), charge);
         try (History.Pinned pinned = history.pin(name, wanted)) {
-            History.unlessExpired(() -> {
+            history.unlessExpired(name, wanted, () -> {
                 try (TableScan scan = TableScan.of(node, local, pinned.table())) {
                     export.write(scan, output);
                 }

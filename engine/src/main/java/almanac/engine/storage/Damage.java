@@ -18,6 +18,7 @@ import almanac.format.FileRef;
 import almanac.format.Run;
 import almanac.format.Snapshot;
 import almanac.format.Table;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +31,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     private static final int READS_AT_ONCE = 32;
+    private static final int WHOLE_READS_AT_ONCE = 4;
+
+    /** How a file that is an object of its own is checked. One in a pack is always read whole. */
+    public enum Check {
+        /** Finds a file that is gone, or in which the store has found damage. */
+        LAST_BYTE,
+        /** Also finds damage that nobody has met yet. */
+        WHOLE
+    }
 
     /**
      * What a table's current snapshot names, and the store lacks.
@@ -68,9 +78,22 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
 
     /** Null if nothing is known to be lost. */
     public @Nullable Loss survey(TableName name) {
+        return survey(name, Check.LAST_BYTE);
+    }
+
+    /** Throws {@code TABLE_DAMAGED} if the store has lost any of those files, and the table names it. */
+    public void requireSound(TableName name, List<FileRef> some) {
+        Set<FileRef> lost = lostAmong(some, Check.LAST_BYTE);
+        Loss loss = lost.isEmpty() ? null : survey(name);
+        if (loss != null && !Collections.disjoint(loss.files(), lost)) {
+            throw error();
+        }
+    }
+
+    public @Nullable Loss survey(TableName name, Check check) {
         Versioned<Pointer> before = latest(name);
         Table table = read(before);
-        Set<FileRef> lost = table == null ? Set.of() : lostAmong(filesOf(table));
+        Set<FileRef> lost = table == null ? Set.of() : lostAmong(table.files(), check);
         if (before.value() == null || (table != null && lost.isEmpty())) {
             return null;
         }
@@ -83,7 +106,7 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
         if (later == null) {
             return null;
         }
-        Set<FileRef> stillNamed = new HashSet<>(filesOf(later));
+        Set<FileRef> stillNamed = new HashSet<>(later.files());
         stillNamed.retainAll(lost);
         return stillNamed.isEmpty() ? null : new Loss(after, later, stillNamed);
     }
@@ -100,26 +123,23 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     }
 
     private @Nullable Table read(Versioned<Pointer> pointer) {
-        byte[] bytes = pointer.value() == null ? null : probe(pointer.get().snapshot(), true);
+        byte[] bytes = pointer.value() == null ? null : probe(pointer.get().snapshot(), true, Lane.PROMPT);
         if (bytes == null) {
             return null;
         }
         Snapshot snapshot = Snapshot.decode(bytes);
-        byte[] base = probe(snapshot.base(), true);
+        byte[] base = probe(snapshot.base(), true, Lane.PROMPT);
         return base == null ? null : new Table(snapshot, Base.decode(base));
     }
 
-    private static List<FileRef> filesOf(Table table) {
-        List<FileRef> all = table.snapshot().files();
-        all.addAll(table.base().files());
-        return all;
-    }
-
-    private Set<FileRef> lostAmong(List<FileRef> all) {
+    /** Those that can't be read. They are lost only if the store owed them all the while. */
+    public Set<FileRef> lostAmong(List<FileRef> all, Check check) {
+        boolean whole = check == Check.WHOLE;
         Set<FileRef> lost = new HashSet<>();
-        Tasks.forEach(scheduler, all.size(), READS_AT_ONCE, index -> {
+        Tasks.forEach(scheduler, all.size(), whole ? WHOLE_READS_AT_ONCE : READS_AT_ONCE, index -> {
             FileRef file = all.get(index);
-            if (probe(file, !(file.address() instanceof Address.Stored)) == null) {
+            if (probe(file, whole || !(file.address() instanceof Address.Stored), whole ? Lane.BULK : Lane.PROMPT)
+                    == null) {
                 lost.add(file);
             }
         });
@@ -127,10 +147,9 @@ public record Damage(Scheduler scheduler, Catalog catalog, StoredFiles files) {
     }
 
     /** Null if the file is lost. */
-    private byte @Nullable [] probe(FileRef file, boolean whole) {
+    private byte @Nullable [] probe(FileRef file, boolean whole, Lane lane) {
         try {
-            return scheduler.await(
-                    whole ? files.readOnce(file, Lane.PROMPT) : files.range(file, file.length() - 1, 1, Lane.PROMPT));
+            return scheduler.await(whole ? files.readOnce(file, lane) : files.range(file, file.length() - 1, 1, lane));
         } catch (RuntimeException e) {
             if (isLoss(e)) {
                 return null;

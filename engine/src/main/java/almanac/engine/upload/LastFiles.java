@@ -130,7 +130,7 @@ public final class LastFiles {
                 || !upload.renames(table).isEmpty()
                 || !upload.schemaFor(table, table.schema().columns()).equals(table.schema())
                 || (known.rows() == 0 && !upload.options().allowEmpty())
-                || node.damage().survey(upload.table()) != null) {
+                || node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null) {
             throw ErrorCode.FILE_UNKNOWN.because(
                     "The table's last file is not known to be the one with that digest, read with these options. Send the file.");
         }

@@ -34,20 +34,27 @@ final class PreviousFile implements AutoCloseable {
     private final Damage damage;
     private final PreviousFiles files;
     private final TableName name;
+    private final Damage.Check check;
     private @Nullable Open open;
     private boolean isClosed;
 
-    PreviousFile(Damage damage, PreviousFiles files, TableName name) {
+    PreviousFile(Damage damage, PreviousFiles files, Upload upload) {
         this.damage = damage;
         this.files = files;
-        this.name = name;
+        this.name = upload.table();
+        this.check = checkFor(upload);
+    }
+
+    /** How the table is checked before an upload rests on it. Asking to overwrite is the cure for damage, so it must find all. */
+    static Damage.Check checkFor(Upload upload) {
+        return Boolean.TRUE.equals(upload.options().overwriteEdits()) ? Damage.Check.WHOLE : Damage.Check.LAST_BYTE;
     }
 
     /** Null if this builder can't open it, or if the store has lost any of the table. */
     @Nullable
     Open tryToOpen(Table table) {
         Tasks.attempt("open the previous file", () -> {
-            if (open == null && damage.survey(name) != null) {
+            if (open == null && damage.survey(name, check) != null) {
                 throw Damage.error();
             }
             open(table);

@@ -22,9 +22,12 @@ import org.jspecify.annotations.Nullable;
 record Reports(Node node, History history, TableName name, Outcome.Ended end, Schema schema) {
     Page<UploadLog.ReportedRow> page(long fromHash, int limit, Charge charge) {
         Relisting rest = end.relisting();
-        return History.unlessExpired(() -> rest != null && rest.covers(fromHash)
-                ? relisted(rest, fromHash, limit, charge)
-                : stored(rest, fromHash, limit, charge));
+        return History.unlessExpired(
+                node,
+                name,
+                () -> rest != null && rest.covers(fromHash)
+                        ? relisted(rest, fromHash, limit, charge)
+                        : stored(rest, fromHash, limit, charge));
     }
 
     private Page<UploadLog.ReportedRow> stored(@Nullable Relisting rest, long fromHash, int limit, Charge charge) {

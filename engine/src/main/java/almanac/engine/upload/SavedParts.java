@@ -21,6 +21,7 @@ import almanac.format.Table;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the parts of an upload whose commit was accepted, all in the columns that part 1 gives the table. */
@@ -44,6 +45,10 @@ final class SavedParts {
     }
 
     Replacement build() {
+        workflow.checkSaved(records.values().stream()
+                .flatMap(part -> Stream.ofNullable(part.get().parsed()))
+                .flatMap(parsed -> Stream.concat(Stream.of(parsed.schemaFile()), parsed.received().files().stream()))
+                .toList());
         Schema schema = upload.schemaFor(table, columnsOf(1));
         long print = Cbor.fingerprint(schema);
         Received[] parts = new Received[upload.progress().parts()];

@@ -227,7 +227,7 @@ public final class UploadLog {
 
     private Arrivals newArrivals(Versioned<Upload> record) {
         Upload upload = record.get();
-        PreviousFile previous = new PreviousFile(node.damage(), workshop.previousFiles(), upload.table());
+        PreviousFile previous = new PreviousFile(node.damage(), workshop.previousFiles(), upload);
         Staging staging = new Staging(node, upload.table(), record.unchanged());
         return new Arrivals(
                 staging,

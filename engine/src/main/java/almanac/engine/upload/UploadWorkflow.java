@@ -16,10 +16,12 @@ import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Rebaser;
 import almanac.engine.rewrite.Replacement;
 import almanac.engine.serve.Staging;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
+import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileChanges;
 import almanac.format.FileLayer;
@@ -31,7 +33,9 @@ import almanac.format.RowSet;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -256,6 +260,7 @@ final class UploadWorkflow {
         Table table = checkedTable();
         upload.check(table, replacement);
         rebased = rebaser.advance(table, rebased);
+        checkKept(table, replacement, rebased);
         if (upload.options().dryRun()) {
             Table before = merge == null ? table : merge.narrowed(table);
             List<Run> edits = rebased.editsOver(table, replacement);
@@ -313,6 +318,28 @@ final class UploadWorkflow {
 
     private Outcome close(Outcome.Ended end) {
         return workshop.writes().send(upload.table(), new Operation.CloseUpload(upload, guard, end));
+    }
+
+    /** This node and the copies may still have what the store has lost, so no read need have failed. */
+    private void checkKept(Table table, Replacement replacement, Rebased rebased) {
+        Base.Live content = rebased.contentOf(table, replacement);
+        Set<FileRef> next = new HashSet<>(content.file().files());
+        Stream.concat(content.notes().stream(), rebased.editsOver(table, replacement).stream())
+                .forEach(run -> next.addAll(run.files()));
+        node.damage()
+                .requireSound(
+                        upload.table(),
+                        table.files().stream().filter(next::contains).toList());
+    }
+
+    /** Throws if the store has lost any of the files that the upload saved earlier. */
+    void checkSaved(List<FileRef> saved) {
+        if (!node.damage().lostAmong(saved, Damage.Check.LAST_BYTE).isEmpty()) {
+            node.catalog().sync();
+            checkedTable();
+            throw ErrorCode.TABLE_DAMAGED.because(
+                    "The store has lost a part of this upload, so it wrote nothing. Send the file again, in a new upload.");
+        }
     }
 
     private void checkRoom(long bytes) {

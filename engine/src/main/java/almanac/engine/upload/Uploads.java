@@ -157,9 +157,10 @@ public final class Uploads {
                     ? Rename.undoing(undone.renames(), undone.schema())
                     : List.of();
             try (History.Pinned source = history.pin(table, restore.version())) {
-                return workflow.stageAndCommit(
-                        workflow.borrow(source.table(), renamesBack),
-                        List.of(source.claim().guard()));
+                history.checkFile(table, restore.version());
+                Replacement borrowed = history.explaining(
+                        table, restore.version(), () -> workflow.borrow(source.table(), renamesBack));
+                return workflow.stageAndCommit(borrowed, List.of(source.claim().guard()));
             }
         };
         return attempt(draft, () -> null, work).orThrow();

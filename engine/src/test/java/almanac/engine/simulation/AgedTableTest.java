@@ -4,6 +4,7 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
 import almanac.engine.Page;
 import almanac.engine.commit.Edit;
 import almanac.engine.commit.Outcome;
@@ -284,6 +285,20 @@ class AgedTableTest {
             // The sample reads the first file of each layer.
             assertThat(read.containsAll(reads)).isEqualTo(!holdersAnswer);
             aged.checkListings(result);
+        });
+    }
+
+    @Test
+    void uploadThatWouldKeepLostEditsIsRefusedThoughTheHoldersHaveThem() {
+        Scene.aged(scene -> {
+            Aged aged = new Aged(scene, 1);
+            aged.putHalf();
+            aged.changeAll("new");
+            scene.auditor.stop();
+            scene.cluster.objects.lose(
+                    aged.table().snapshot().edits().getFirst().files().getLast());
+
+            Scene.assertRefused(ErrorCode.TABLE_DAMAGED, () -> aged.upload("", () -> {}));
         });
     }
 

@@ -32,6 +32,7 @@ final class FakeObjects {
     private final Network network;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> frail = new HashSet<>();
+    private final Set<String> rotten = new HashSet<>();
     private final List<Runnable> deletionWatchers = new ArrayList<>();
 
     FakeObjects(World world, Network network) {
@@ -84,8 +85,19 @@ final class FakeObjects {
                     from + file.length(),
                     (byte) 0);
         } else {
-            objects.remove(ObjectNames.of((Address.Stored) file.address()));
+            loseObject(ObjectNames.of((Address.Stored) file.address()));
         }
+    }
+
+    void loseObject(String object) {
+        world.hasDamage = true;
+        objects.remove(object);
+    }
+
+    /** Gives a file that is an object of its own a bad block in its middle, which only a read of that block finds. */
+    void rot(FileRef file) {
+        world.hasDamage = true;
+        rotten.add(ObjectNames.of((Address.Stored) file.address()));
     }
 
     /** The processes whose probes of the store go unanswered. */
@@ -100,7 +112,7 @@ final class FakeObjects {
 
             @Override
             public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {
-                return call("get " + name, () -> range(name, (int) offset, length));
+                return call((length == 1 ? "probe " : "get ") + name, () -> range(name, (int) offset, length));
             }
 
             @Override
@@ -188,6 +200,9 @@ final class FakeObjects {
         if (offset + length > content.length) {
             // What a segment that was folded anew from packs that came back does to a reader of expired history.
             throw new MissingObjectException(name);
+        }
+        if (rotten.contains(name) && offset <= content.length / 2 && content.length / 2 < offset + length) {
+            throw Network.unavailable("a sound replica").with(ObjectStore.ALL_CORRUPT, true);
         }
         return Arrays.copyOfRange(content, offset, offset + length);
     }

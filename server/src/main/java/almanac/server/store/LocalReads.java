@@ -1,5 +1,7 @@
 package almanac.server.store;
 
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +51,10 @@ final class LocalReads {
             if (range.offset() < 0 || range.length() > seal.length() - range.offset()) {
                 return new Wire.Answer(Wire.Found.OUTSIDE, NOTHING);
             }
+            if (range.offset() + range.length() == seal.length() && isSuspectFile(seal.name())) {
+                readWhole(seal.name(), channel, start, _ -> {});
+                corrupt.remove(seal.name());
+            }
             int first = range.offset() / Seal.BLOCK_BYTES;
             int count = Math.ceilDiv(range.offset() + range.length(), Seal.BLOCK_BYTES) - first;
             int from = first * Seal.BLOCK_BYTES;
@@ -69,8 +76,7 @@ final class LocalReads {
         // A failure that another read reports meanwhile is newer than what this one has seen.
         boolean suspected = corrupt.containsKey(name);
         read(name, (seal, channel, start) -> {
-            new SealedReader(name, Disk.from(channel, start))
-                    .readContent((position, piece) -> pace.accept(piece.remaining()));
+            readWhole(name, channel, start, pace);
             if (suspected) {
                 corrupt.remove(name);
             }
@@ -90,6 +96,19 @@ final class LocalReads {
 
     long corruptFound() {
         return corruptFound.get();
+    }
+
+    /**
+     * A file's last byte is how others ask whether it is sound, so it is given only once the error has proved a passing one.
+     * A pack or a segment holds many tables' files, which a bad block elsewhere in it doesn't harm.
+     */
+    private boolean isSuspectFile(String name) {
+        return corrupt.containsKey(name)
+                && Stream.of(Address.Kind.values()).map(ObjectNames::prefix).anyMatch(name::startsWith);
+    }
+
+    private static void readWhole(String name, FileChannel channel, long start, IntConsumer pace) throws IOException {
+        new SealedReader(name, Disk.from(channel, start)).readContent((_, piece) -> pace.accept(piece.remaining()));
     }
 
     private Wire.Answer read(String name, Reading reading) {

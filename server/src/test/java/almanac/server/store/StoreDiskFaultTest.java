@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -86,6 +88,30 @@ class StoreDiskFaultTest extends StoreScenario {
             assertFails(cluster.client().get(name, length - 1, 1, PROMPT), ErrorCode.UNAVAILABLE);
         }
         assertThat(cluster.status(0, "corrupt_objects_found")).isEqualTo(saved.size());
+    }
+
+    @Test
+    void endOfADataFileIsRefusedWhileAnotherOfItsBlocksIsKnownToBeBad() throws IOException {
+        start(1, Map.of());
+        String dataFile = ObjectNames.of(new Address.Stored(Address.Kind.BASE, 1, 1));
+        String segment = ObjectNames.segment(1);
+        for (String name : List.of(dataFile, segment)) {
+            put(name, LARGE, BULK);
+        }
+        forgetMemory();
+        for (String name : List.of(dataFile, segment)) {
+            flipMiddle(name);
+            assertFails(cluster.client().get(name, 0, LARGE, BULK), ErrorCode.UNAVAILABLE);
+        }
+
+        assertFails(cluster.client().get(dataFile, LARGE - 1, 1, PROMPT), ErrorCode.UNAVAILABLE);
+        assertThat(cluster.client().get(segment, LARGE - 1, 1, PROMPT).join())
+                .as("another table's file")
+                .hasSize(1);
+        flipMiddle(dataFile);
+        assertThat(cluster.client().get(dataFile, LARGE - 1, 1, PROMPT).join())
+                .as("once the error has passed")
+                .hasSize(1);
     }
 
     @Test
@@ -225,6 +251,13 @@ class StoreDiskFaultTest extends StoreScenario {
                 }
             }
         }
+    }
+
+    private void flipMiddle(String name) throws IOException {
+        Path path = ((Stored.InFile) cluster.node(0).catalog().find(name)).path();
+        byte[] bytes = Files.readAllBytes(path);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(path, bytes);
     }
 
     private static boolean hasEnded(Socket socket) {

@@ -1,0 +1,43 @@
+# Uploads, merges and undos were confirmed on top of lost files
+
+Names: upkeep-8, siblings-1, siblings-9, upkeep-9
+State: fixed
+
+## Who found it
+
+Independent testers, which are models. A model fixed it. The undo onto a bad block was suspected from the code, and the lost part was found while fixing.
+
+## How it showed
+
+Each case needs every replica of one file lost or damaged.
+
+- With a bad block in its data file, a table was "replaced" by the same file with `overwrite_edits`. No bytes were sent, and the new version could not be loaded.
+- An undo or a restore onto a lost file was confirmed, and made a sound table unreadable. With an edit in the table, it got 503 for ever.
+- A merge into a lost file was confirmed. So was an upload whose saved part the store had lost.
+- Exports, pages and lookups of the damaged version got 410 `version_expired`.
+
+## Cause
+
+A commit shared files without asking the store for them, and the copies and the builder answered from their own disks. Where the store was asked, it was for a file's last byte,
+which it gave even if it knew of a bad block elsewhere in the file. Readers of the history took every missing object for the cleaner's work.
+
+## Fix
+
+- Before its commit, each upload, merge, undo and restore asks the store for the last byte of every file of the table that the next version keeps. An upload in parts asks for its parts.
+- An undo or a restore first reads whole the files that it brings back.
+- An upload that says `overwrite_edits=true` reads the table whole before it rests on it, by `same_as` or as a difference. Always storing such a file whole was proposed, and dropped:
+  nightly jobs with that option would have sent every copy the whole file.
+- A store node that knows of damage in a file gives its last byte only after the whole file has passed a new check. Refusing every range was dropped: one bad block in a segment would have taken all its tables.
+- A read of the history that meets a missing file checks whether the version still names it, before and after a barrier. If so it answers `table_damaged`.
+
+## Cost
+
+One small read for each kept file, after the last byte of a merge or a difference. An undo, a restore, and an upload with `overwrite_edits=true` that shares the previous file read that file
+from the store once more. None of this was timed. No format or message changes.
+
+A bad block that nobody has met can still lie under a merge or a difference, as under an edit. A lost snapshot of an earlier version still reads as expired.
+
+## Test
+
+`LostFilesTest`, `AgedTableTest.uploadThatWouldKeepLostEditsIsRefusedThoughTheHoldersHaveThem` and `StoreDiskFaultTest.endOfADataFileIsRefusedWhileAnotherOfItsBlocksIsKnownToBeBad`. All failed before the fix, but for
+`undoMendsATableWhoseLastFileIsLost`, which guards against refusing too much.
