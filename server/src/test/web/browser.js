@@ -74,6 +74,19 @@ export async function storedRows() {
 
 /**
  * @param {string} key
+ * @returns {Promise<Record<string, string>>}
+ */
+export async function storedRow(key) {
+  const { version } = await cluster.call("GET", table);
+  return (await cluster.call("GET", `${table}/rows/${key}?min_version=${version}`)).row;
+}
+
+/** @param {number} rows of the keys `k0` and on, with the values `v0` and on */
+export const numberedRows = (rows) =>
+  `key,value\n${Array.from({ length: rows }, (_, index) => `k${index},v${index}\n`).join("")}`;
+
+/**
+ * @param {string} key
  * @param {Record<string, string>} cells
  */
 export const colleagueSets = (key, cells) => cluster.call("PATCH", `${table}/rows/${key}`, cells);

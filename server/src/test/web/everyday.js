@@ -14,6 +14,7 @@ import {
   dropFile,
   HOSTS,
   name,
+  numberedRows,
   openTable,
   page,
   press,
@@ -65,6 +66,13 @@ export function everyday() {
     await press("t", "Tab", ..."a,b", "Enter");
     await see("No rows yet");
     assert.deepEqual((await cluster.call("GET", "/v1/tenants/two/tables/t")).columns, ["a", "b"]);
+  });
+
+  it("says that a new tenant's name is taken", async () => {
+    await visit("#/", cluster.adminToken);
+    await button("New tenant").click();
+    await press(..."acme", "Enter");
+    await see("There is a tenant of that name already.");
   });
 
   it("says how far each copy lags", async () => {
@@ -327,6 +335,7 @@ export function everyday() {
     await dropFile(`old-${name}.v1.csv`, HOSTS);
     await button(`Replace ${name}`).waitFor();
     await dropFile(`${name}.v1.csv`, HOSTS.replaceAll("core", "another tenant's"));
+    await button("Upload without a base").click();
     await page.getByRole("row", { name: /changed web-2/ }).waitFor();
     await button(`Replace ${name}`).waitFor();
     await dropFile(`${name}.v1 edited.csv`, HOSTS.replace("gold", "mine"));
@@ -410,7 +419,7 @@ export function everyday() {
   });
 
   it("pages a large table, finds a key, and follows a colleague's edit", async () => {
-    await openTable(`key,value\n${Array.from({ length: 2500 }, (_, index) => `k${index},v${index}\n`).join("")}`);
+    await openTable(numberedRows(2500));
     const keys = () => page.locator("td.key").allTextContents();
     const firstKeys = await keys();
     await button("Next page").click();
@@ -440,7 +449,7 @@ export function everyday() {
     await see("Added in version 5");
     await press("Control+End");
     await focused("bronze");
-    await press("Delete", "Enter");
+    await press("Delete", "Tab", "Tab", "Enter");
     await see("Deleted in version 6");
     await focused("silver");
     assert.deepEqual(await storedRows(), ["0,1,2", "web-1,core,gold", "web-2,a,silver"]);

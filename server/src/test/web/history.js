@@ -26,6 +26,24 @@ export function history() {
     await line("added web-4 new gold");
   });
 
+  it("shows a change at the end of a long cell", async () => {
+    const start = "https://example.com/a/long/path/".repeat(12);
+    await openTable(`key,short,long\na,${start.slice(0, 75)}old,${start}old\n`);
+    await colleagueSets("a", { short: `${start.slice(0, 75)}new`, long: `${start}new` });
+    await tab("History");
+    await button("Inspect version 2").click();
+    await line("changed a");
+    const values = await page.locator("dialog :is(del, ins)").allTextContents();
+    assert.deepEqual(
+      values.map((value) => value.slice(-3)),
+      ["old", "new", "old", "new"],
+    );
+    const cutCells = await page
+      .locator("dialog td")
+      .evaluateAll((cells) => cells.filter((cell) => cell.scrollWidth > cell.clientWidth).length);
+    assert.equal(cutCells, 0);
+  });
+
   it("takes no row of a large table for added or removed because it has moved", async () => {
     const rows = Array.from({ length: 12_000 }, (_, index) => `k${index},v\n`);
     await openTable(`key,value\n${rows.join("")}`);

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { it } from "node:test";
 import {
   button,
+  cell,
   cluster,
   dropFile,
   HOSTS,
@@ -61,6 +62,27 @@ export function kinds() {
     await press(..."10.1.2.3", "Tab", "x", "Enter");
     await see("Added in version 3");
     assert.deepEqual(await storedRows(), ["10.0.0.0/8,office", "10.1.2.3,x"]);
+  });
+
+  it("finds an address's range, and a key of two columns, in a small table too", async () => {
+    const find = async (/** @type {string} */ text, /** @type {string} */ caption) => {
+      await page.getByLabel("Find").fill("");
+      await page.getByText("3 rows", { exact: true }).waitFor();
+      await page.keyboard.type(text);
+      await press("Enter");
+      await page.locator("td:focus").waitFor();
+      await page.getByText(caption, { exact: true }).waitFor();
+      return page.locator("td.key").allTextContents();
+    };
+    await cluster.call("PUT", table, { key: "net", match: "cidr", columns: ["net", "use"] });
+    await openTable("net,use\n10.1.2.0/24,a\n110.1.2.40/29,b\n9.0.0.0/8,c\n");
+    assert.deepEqual(await find("10.1.2.77", "1 row"), ["10.1.2.0/24"]);
+    assert.deepEqual(await find("10.1.2.4", "2 rows"), ["10.1.2.0/24", "110.1.2.40/29"]);
+
+    await cluster.call("DELETE", table);
+    await cluster.call("POST", `${table}/replace?key=proto&key=port`, "proto,port\ntcp,443\nudp,443\nudp,53\n");
+    await cell("tcp").or(page.getByText("No row holds")).waitFor();
+    assert.deepEqual(await find("udp,443", "1 row"), ["udp", "443"]);
   });
 
   it("takes JSON Lines, and a Parquet file that it exported", async () => {

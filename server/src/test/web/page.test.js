@@ -4,13 +4,17 @@ import { describe } from "node:test";
 import { access } from "./access.js";
 import { useBrowser } from "./browser.js";
 import { everyday } from "./everyday.js";
+import { returnedExports } from "./exports.js";
+import { held } from "./held.js";
 import { history } from "./history.js";
 import { kinds } from "./kinds.js";
 import { slips } from "./slips.js";
 import { transfers } from "./transfers.js";
+import { typing } from "./typing.js";
 
 // All share one node and one browser, which take longer to start than most tests.
 describe("the web page", { timeout: 900_000 }, () => {
   useBrowser();
-  for (const tests of [everyday, access, history, slips, kinds, transfers]) describe(tests.name, tests);
+  for (const tests of [everyday, access, history, slips, typing, held, returnedExports, kinds, transfers])
+    describe(tests.name, tests);
 });

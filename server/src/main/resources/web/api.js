@@ -36,8 +36,7 @@ export class ApiError extends Error {
    */
   static ofReply(status, body) {
     try {
-      const { code, message, line } = JSON.parse(body).error;
-      return new ApiError(status, { code, message, line });
+      return new ApiError(status, JSON.parse(body).error);
     } catch {
       const message = status === 0 ? "The cluster didn't answer." : `The cluster answered with status ${status}.`;
       return new ApiError(status, { code: "no_answer", message });
@@ -195,7 +194,7 @@ export async function persist(attempt) {
 /** @param {unknown} error */
 function wantsToGoOn(error) {
   return confirm(
-    { title: "Still no outcome", accept: "Keep trying", decline: "Stop trying" },
+    { title: "Still no outcome", accept: "Keep trying", decline: "Stop trying", unasked: true },
     element("p", {}, messageOf(error)),
     element("p", {}, "Your change may or may not be saved. Trying again is safe: it can't be applied twice."),
   );

@@ -1,7 +1,7 @@
 // Rows before and after a change, side by side in each cell.
 
 import { badge, element, plainTable, tableRow } from "./dom.js";
-import { brief, cellOf } from "./format.js";
+import { brief, briefPair, cellOf } from "./format.js";
 
 /**
  * @param {RowChange[]} changes
@@ -42,11 +42,12 @@ function cellChange({ before, after }, column) {
   const now = after ? cellOf(after, column) : "";
   if (!before || was === now) return brief(now);
   if (!after) return element("span", "muted", brief(was));
+  const [old, fresh] = briefPair(was, now);
   return element(
     "span",
-    {},
-    was && element("del", {}, brief(was)),
-    was && now && " ",
-    now && element("ins", {}, brief(now)),
+    "wrapped",
+    old && element("del", {}, old),
+    old && fresh && " ",
+    fresh && element("ins", {}, fresh),
   );
 }

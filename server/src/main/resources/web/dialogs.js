@@ -13,7 +13,7 @@ let toastTimer = 0;
  * @param {...Content} content
  */
 export function openDialog(title, ...content) {
-  const dialog = element("dialog", { ariaLabel: title }, element("h2", {}, title), ...content);
+  const dialog = element("dialog", { ariaLabel: title, tabIndex: -1 }, element("h2", {}, title), ...content);
   dialog.addEventListener("close", () => dialog.remove());
   document.body.append(dialog);
   dialog.showModal();
@@ -35,7 +35,7 @@ export function inform(title, ...content) {
  * @property {string} accept
  * @property {string} [decline]
  * @property {boolean} [danger]
- * @property {boolean} [unasked] it may open under the user's typing, so Enter must not accept it
+ * @property {boolean} [unasked] it may open under the user's typing, so neither Enter nor a space may answer it
  * @property {() => Promise<unknown>} [action] runs on accepting; if it fails, the dialog stays and shows why
  */
 
@@ -63,7 +63,7 @@ export function confirm({ title, accept, decline = "Cancel", danger, unasked, ac
     }
   };
   const dialog = openDialog(title, form(submit, "stack", ...content, problem, element("div", "actions end", no, yes)));
-  const focusFirst = () => (dialog.querySelector("input") ?? (unasked ? no : yes)).focus();
+  const focusFirst = () => (dialog.querySelector("input") ?? (unasked ? dialog : yes)).focus();
   focusFirst();
   dialog.oncancel = (event) => {
     if (yes.disabled) event.preventDefault();

@@ -126,18 +126,28 @@ export function heading(title, ...actions) {
   return element("div", "heading", element("h1", { tabIndex: -1 }, title), element("div", "actions", ...actions));
 }
 
-/** The second click of a double click must not press whatever has taken the first one's place. */
+/** The second click of a double click must neither press nor select whatever has taken the first one's place. */
 export function ignoreStrayClicks() {
+  keepToFirstTarget("click", "button, a, label", (second) => second !== null);
+  keepToFirstTarget("mousedown", "[role=gridcell]", () => true);
+}
+
+/**
+ * @param {"click" | "mousedown"} type
+ * @param {string} selector
+ * @param {(second: Element | null) => boolean} isStray asked if the two differ
+ */
+function keepToFirstTarget(type, selector, isStray) {
   /** @type {Element | null} */
   let first = null;
   const check = (/** @type {MouseEvent} */ event) => {
-    const control = event.target instanceof Element ? event.target.closest("button, a, label") : null;
+    const target = event.target instanceof Element ? event.target.closest(selector) : null;
     if (event.detail < 2) {
-      first = control;
-    } else if (control && control !== first) {
+      first = target;
+    } else if (target !== first && isStray(target)) {
       event.preventDefault();
       event.stopPropagation();
     }
   };
-  addEventListener("click", check, { capture: true });
+  addEventListener(type, check, { capture: true });
 }

@@ -3,6 +3,7 @@
 import { button, element } from "./dom.js";
 import { keyColumnsOf, keyOf } from "./keys.js";
 import { guardTyping } from "./leaving.js";
+import { textBox } from "./text-box.js";
 
 /**
  * @param {{key: KeyColumns, columns: string[]}} shape
@@ -11,18 +12,23 @@ import { guardTyping } from "./leaving.js";
  * @param {() => unknown} discarded
  */
 export function draftRow(shape, keyCells, add, discarded) {
-  const inputs = shape.columns.map((column) =>
-    element("input", { ariaLabel: `New ${column}`, placeholder: column, size: 1, spellcheck: false }),
+  const keyColumns = keyColumnsOf(shape);
+  const boxes = shape.columns.map((column) =>
+    textBox(keyCells[keyColumns.indexOf(column)] ?? "", {
+      ariaLabel: `New ${column}`,
+      placeholder: column,
+      rows: 1,
+      // Of several key cells, some may be empty.
+      required: keyColumns.length === 1 && keyColumns[0] === column,
+    }),
   );
-  const keyInputs = keyColumnsOf(shape).map((column, index) =>
-    Object.assign(inputs[shape.columns.indexOf(column)], { defaultValue: keyCells[index] ?? "" }),
-  );
-  // Of several key cells, some may be empty.
-  keyInputs[0].required = keyInputs.length === 1;
+  // A cell that is copied from a spreadsheet ends in a line break, and no lookup would find such a key.
+  const typed = (/** @type {string} */ column, /** @type {number} */ index) =>
+    keyColumns.includes(column) ? boxes[index].read().replace(/\r?\n$/, "") : boxes[index].read();
   const save = async () => {
-    if (line.ariaBusy || !keyInputs[0].reportValidity()) return;
+    if (line.ariaBusy || !boxes.every(({ view }) => view.reportValidity())) return;
     line.ariaBusy = "true";
-    const row = Object.fromEntries(shape.columns.map((column, index) => [column, inputs[index].value]));
+    const row = Object.fromEntries(shape.columns.map((column, index) => [column, typed(column, index)]));
     if (await add(keyOf(shape, row), row)) line.remove();
     line.ariaBusy = null;
   };
@@ -34,14 +40,17 @@ export function draftRow(shape, keyCells, add, discarded) {
   const line = element(
     "tr",
     "draft",
-    ...inputs.map((input) => element("td", {}, input)),
+    ...boxes.map(({ view }) => element("td", {}, view)),
     element("td", "row-action", actions),
   );
   line.onkeydown = (event) => {
     if (event.isComposing) return;
     if (event.key === "Escape") discard();
-    if (event.key === "Enter" && event.target instanceof HTMLInputElement) save();
+    if (event.key === "Enter" && !event.shiftKey && event.target instanceof HTMLTextAreaElement) {
+      event.preventDefault();
+      save();
+    }
   };
-  guardTyping(line, () => inputs.some((input) => input.value !== input.defaultValue));
+  guardTyping(line, () => boxes.some((box) => box.isChanged()));
   return line;
 }

@@ -4,7 +4,7 @@ import { hasCode } from "./api.js";
 import { changesTable } from "./changes.js";
 import { confirm, toast, toastError } from "./dialogs.js";
 import { badge, button, element, emptyState, errorNote, fill } from "./dom.js";
-import { brief, cellOf, count } from "./format.js";
+import { brief, briefPair, cellOf, count } from "./format.js";
 import { clearAll, clearOne, keepOne, listEdits } from "./held-edits.js";
 import { keyColumnsOf } from "./keys.js";
 import { mayWrite } from "./session.js";
@@ -20,7 +20,7 @@ const EDITS_PER_PAGE = 50;
  * @param {AbortSignal} signal
  */
 export function editsTab(table, onlyClashes, signal) {
-  const list = element("div", { className: "history", tabIndex: -1 }, element("p", "muted", "Loading…"));
+  const list = element("div", { tabIndex: -1 }, element("p", "muted", "Loading…"));
   /** @type {(string | null)[]} those of the pages so far, then that of the next */
   let cursors = [null];
   let seenVersion = Infinity;
@@ -28,8 +28,9 @@ export function editsTab(table, onlyClashes, signal) {
   const load = async (/** @type {number} */ index) => {
     previous.disabled = next.disabled = all.disabled = true;
     try {
-      if (index === 0) seenVersion = table.version;
+      const { version } = table;
       const page = await listEdits(table, onlyClashes, cursors[index], EDITS_PER_PAGE);
+      if (index === 0) seenVersion = version;
       cursors = [...cursors.slice(0, index + 1), page.next_cursor];
       fill(list, page.edits.length > 0 ? editsTable(table, page.edits, askToClear, keep) : noEdits(onlyClashes));
       previous.disabled = index === 0;
@@ -45,7 +46,8 @@ export function editsTab(table, onlyClashes, signal) {
   const reload = () => table.refresh().then(() => load(0));
 
   const askToClear = async (/** @type {HeldEdit} */ edit) => {
-    const action = () => clearOne(table, edit);
+    const listedAt = seenVersion;
+    const action = () => clearOne(table, edit, listedAt);
     const question = { title: "Clear this row's edits?", accept: "Clear", danger: true, action };
     const effect = edit.file_row ? "It follows the last file again." : "The last file lacks it, so it is removed.";
     const change = { key: edit.key, before: edit.row, after: edit.file_row };
@@ -54,16 +56,17 @@ export function editsTab(table, onlyClashes, signal) {
   };
 
   const keep = async (/** @type {HeldEdit} */ edit) => {
-    await keepOne(table, edit).then(() => toast(`Kept the edits of ${brief(edit.key)}`), toastError);
+    await keepOne(table, edit, seenVersion).then(() => toast(`Kept the edits of ${brief(edit.key)}`), toastError);
     await reload();
   };
 
   const askToClearAll = async () => {
-    const action = async () => toast(`Cleared ${count(await clearAll(table, onlyClashes, seenVersion), "row")}`);
+    const listedAt = seenVersion;
+    const action = async () => toast(`Cleared ${count(await clearAll(table, onlyClashes, listedAt), "row")}`);
     const title = onlyClashes ? "Clear every row that has a clash?" : "Clear all edits?";
     const effect =
       "All edits of those rows end, on every page of this list, and the rows follow the last file again. " +
-      `Rows that it lacks are removed. To get the edits back, restore version ${seenVersion} in the history.`;
+      `Rows that it lacks are removed. To get the edits back, restore version ${listedAt} in the history.`;
     await confirm({ title, accept: "Clear them", danger: true, action }, element("p", {}, effect));
     await reload();
   };
@@ -154,11 +157,11 @@ function placesOf({ row, file_row: fileRow, columns }, keyColumns) {
     const inFile = brief(cells.map(([, value]) => value).join(", ")) || remark(fileRow ? "present" : "no such row");
     return [[remark("whole row"), remark(row ? "present" : "deleted"), inFile]];
   }
-  return columns.map((column) => [
-    column,
-    brief(cellOf(row, column)),
-    fileRow ? brief(cellOf(fileRow, column)) : remark("no such row"),
-  ]);
+  const wrapped = (/** @type {string} */ text) => element("span", "wrapped", text);
+  return columns.map((column) => {
+    const [own, inFile] = briefPair(cellOf(row, column), cellOf(fileRow ?? {}, column));
+    return [column, wrapped(own), fileRow ? wrapped(inFile) : remark("no such row")];
+  });
 }
 
 /** @param {HeldEdit} edit */

@@ -30,7 +30,7 @@ export async function offerExport(table, version) {
     choice(
       spreadsheet,
       "For a spreadsheet",
-      "A cell that would run as a formula gets an apostrophe in front, which stays if you upload the file.",
+      "A cell that would run as a formula gets an apostrophe in front, which stays unless the file comes back as edits.",
     ),
     choice(
       exact,

@@ -1,6 +1,7 @@
 // Numbers, times and cells as people read them.
 
 const SHOWN_CELL_CHARACTERS = 300;
+const SHOWN_BEFORE_A_CHANGE = 40;
 
 /** @param {number} value */
 export function number(value) {
@@ -42,6 +43,37 @@ export function time(isoTime) {
  */
 export function cellOf(row, column) {
   return Object.hasOwn(row, column) ? row[column] : "";
+}
+
+/**
+ * @param {Row} row
+ * @param {string[]} columns
+ * @returns {Row}
+ */
+export function cellsOf(row, columns) {
+  return Object.fromEntries(columns.map((column) => [column, cellOf(row, column)]));
+}
+
+/**
+ * For how many characters two texts are alike.
+ * @param {string} a
+ * @param {string} b
+ */
+export function commonStart(a, b) {
+  let length = 0;
+  while (length < a.length && a[length] === b[length]) length++;
+  return length;
+}
+
+/**
+ * Two values of a cell, each on one line, from a little before where they differ if that would else be cut off.
+ * @param {string} a
+ * @param {string} b
+ */
+export function briefPair(a, b) {
+  const isLong = Math.max(a.length, b.length) > SHOWN_CELL_CHARACTERS;
+  const skipped = isLong ? commonStart(a, b) - SHOWN_BEFORE_A_CHANGE : 0;
+  return [a, b].map((text) => brief(skipped > 0 ? `…${text.slice(skipped)}` : text));
 }
 
 /**

@@ -1,10 +1,12 @@
 // The grid of rows: drawing, moving about, and editing a cell in place. It knows nothing of the API.
 
+import { toast } from "./dialogs.js";
 import { button, element, fill } from "./dom.js";
 import { brief, cellOf } from "./format.js";
-import { chordOf } from "./keyboard.js";
+import { isTyping } from "./keyboard.js";
 import { keyColumnsOf, keyOf } from "./keys.js";
 import { guardTyping } from "./leaving.js";
+import { textBox } from "./text-box.js";
 
 const ROWS_PER_JUMP = 10;
 
@@ -13,13 +15,16 @@ const ROWS_PER_JUMP = 10;
  *
  * @typedef {object} GridActions
  * @property {(key: string, seen: Row, column: string, value: string) => Promise<unknown>} save
- * @property {(key: string, seen: Row) => unknown} remove
+ * @property {(key: string, seen: Row) => Promise<unknown>} remove
  * @property {(column: string) => unknown} sort
  */
 
 export class Grid {
   #head = element("tr");
-  #body = element("tbody");
+  /** It takes the focus itself when the selected cell leaves, so that what is typed then goes to no other. */
+  #body = element("tbody", { tabIndex: -1 });
+  /** @type {Map<string, HTMLTableRowElement>} by key, so that a cell's element never stands for another row */
+  #lines = new Map();
   /** Where a row that is being added goes. */
   draftArea = element("tbody");
   view = element(
@@ -39,6 +44,8 @@ export class Grid {
   #editing = false;
   #row = 0;
   #column = 0;
+  /** @type {string | null} the key of the row that the user is deleting */
+  #removing = null;
   /** @type {Set<{key: string, column: string, value: string}>} typed, but not yet saved */
   #unsaved = new Set();
   /** @type {Map<string, EditMark>} by key */
@@ -52,7 +59,7 @@ export class Grid {
     this.#actions = actions;
     this.#writable = writable;
     this.#body.onkeydown = (event) => this.#onKey(event);
-    this.#body.ondblclick = (event) => event.target === this.#cell() && this.#edit();
+    this.#body.ondblclick = () => document.activeElement === this.#cell() && this.#edit();
     this.#body.addEventListener("focusin", ({ target }) => {
       const cell = target instanceof Element && target.closest("td");
       if (cell && cell.parentElement instanceof HTMLTableRowElement)
@@ -65,7 +72,8 @@ export class Grid {
     this.#waiting = this.#editing ? screen : null;
     if (this.#editing) return;
     const before = this.#screen;
-    const hadFocus = this.#body.contains(document.activeElement);
+    const focused = document.activeElement;
+    const hadFocus = focused !== this.#body && this.#body.contains(focused);
     const selectedKey = before.rows[this.#row] && keyOf(before, before.rows[this.#row]);
     const layoutOf = (/** @type {Screen} */ { key, columns, rows }) =>
       JSON.stringify([key, columns, rows.map((row) => keyOf({ key }, row))]);
@@ -73,13 +81,31 @@ export class Grid {
     this.#screen = screen;
     if (headOf(before) !== headOf(screen)) this.#drawHead();
     const rebuilt = layoutOf(before) !== layoutOf(screen);
-    if (rebuilt) fill(this.#body, ...screen.rows.map((_, index) => this.#emptyLine(index)));
+    if (rebuilt) this.#drawLines(before);
     this.#drawCells(!rebuilt);
     if (!rebuilt) return;
     this.#drawMarks();
-    const stayed = screen.rows.findIndex((row) => keyOf(screen, row) === selectedKey);
-    this.#select(stayed >= 0 ? stayed : this.#row, this.#column);
-    if (hadFocus) this.#cell()?.focus({ preventScroll: true });
+    const row = this.#indexOf(selectedKey);
+    const column = screen.columns.indexOf(before.columns[this.#column]);
+    this.#select(row >= 0 ? row : this.#row, column >= 0 ? column : this.#column);
+    const isChosen = column >= 0 && (row >= 0 || selectedKey === this.#removing);
+    if (hadFocus) ((isChosen && this.#cell()) || this.#body).focus({ preventScroll: true });
+  }
+
+  /** @param {Screen} before */
+  #drawLines(before) {
+    const { key, columns, rows } = this.#screen;
+    this.#cell()?.setAttribute("tabindex", "-1");
+    if (JSON.stringify([before.key, before.columns]) !== JSON.stringify([key, columns])) this.#lines.clear();
+    const keys = rows.map((row) => keyOf({ key }, row));
+    const lines = keys.map((own) => this.#lines.get(own) ?? this.#emptyLine(own));
+    this.#lines = new Map(keys.map((own, index) => [own, lines[index]]));
+    fill(this.#body, ...lines);
+  }
+
+  /** @param {string | undefined} key */
+  #indexOf(key) {
+    return this.#screen.rows.findIndex((row) => keyOf(this.#screen, row) === key);
   }
 
   /** @param {Map<string, EditMark>} marks */
@@ -105,12 +131,10 @@ export class Grid {
     });
   }
 
-  /** @param {string} [key] by default, the first row */
+  /** @param {string} key of the row to go to, or else the first. An open editor keeps the focus */
   focus(key) {
-    this.#select(
-      this.#screen.rows.findIndex((row) => keyOf(this.#screen, row) === key),
-      this.#column,
-    );
+    if (this.#editing) return;
+    this.#select(this.#indexOf(key), this.#column);
     this.#cell()?.focus();
   }
 
@@ -136,14 +160,17 @@ export class Grid {
     headings[focused]?.querySelector("button")?.focus();
   }
 
-  /** @param {number} index */
-  #emptyLine(index) {
-    const { key, columns, rows } = this.#screen;
-    const cells = columns.map((column) =>
+  /** @param {string} key */
+  #emptyLine(key) {
+    const cells = this.#screen.columns.map((column) =>
       element("td", { tabIndex: -1, role: "gridcell", className: this.#isKey(column) ? "key" : "" }),
     );
-    const ariaLabel = `Delete ${brief(keyOf({ key }, rows[index]))}`;
-    const remove = button("×", () => this.#remove(index), { ariaLabel, title: "Delete this row", tabIndex: -1 });
+    const ariaLabel = `Delete ${brief(key)}`;
+    const remove = button("×", () => this.#remove(this.#indexOf(key)), {
+      ariaLabel,
+      title: "Delete this row",
+      tabIndex: -1,
+    });
     return element("tr", {}, ...cells, this.#writable && element("td", "row-action", remove));
   }
 
@@ -207,9 +234,13 @@ export class Grid {
 
   /** @param {KeyboardEvent} event */
   #onKey(event) {
+    if (event.target === this.#body) return this.#onKeyWithoutCell(event);
     if (event.target !== this.#cell()) return;
-    // As in a spreadsheet, typing replaces the cell: the character goes on to the editor.
-    if (this.#writable && /^[^/?[\] ]$/u.test(chordOf(event))) return this.#edit();
+    if (this.#replacesCell(event)) {
+      // The key goes on to the editor, and to no shortcut.
+      event.stopPropagation();
+      return this.#edit();
+    }
     if (event.altKey) return;
     const far = event.ctrlKey || event.metaKey ? Infinity : 0;
     /** @type {Record<string, (() => unknown) | undefined>} */
@@ -226,15 +257,35 @@ export class Grid {
       F2: () => this.#edit(),
       Escape: () => this.#cell()?.blur(),
       Delete: () => this.#remove(this.#row),
-      Backspace: () => this.#remove(this.#row),
     };
     if (effects[event.key]) event.preventDefault();
     effects[event.key]?.();
   }
 
+  /**
+   * As in a spreadsheet.
+   * @param {KeyboardEvent} event
+   */
+  #replacesCell(event) {
+    return this.#writable && (isTyping(event) || event.key === "Backspace");
+  }
+
+  /** @param {KeyboardEvent} event */
+  #onKeyWithoutCell(event) {
+    if (this.#replacesCell(event)) toast("The cell that you had selected has left the list. Choose another.");
+    else if (event.key.startsWith("Arrow")) this.#move(0, 0);
+    else if (event.key === "Escape") this.#body.blur();
+    // Tab would go to a cell of another row, and the rest of the typing with it.
+    else if (event.key !== "Tab") return;
+    event.preventDefault();
+  }
+
   /** @param {number} index */
-  #remove(index) {
-    if (this.#writable) this.#actions.remove(keyOf(this.#screen, this.#screen.rows[index]), this.#rowAt(index));
+  async #remove(index) {
+    if (!this.#writable) return;
+    this.#removing = keyOf(this.#screen, this.#screen.rows[index]);
+    await this.#actions.remove(this.#removing, this.#rowAt(index));
+    this.#removing = null;
   }
 
   /** The key, and every cell of a reader, open read-only, which still shows the whole text and lets it be copied. */
@@ -245,26 +296,20 @@ export class Grid {
     const column = this.#screen.columns[this.#column];
     const key = keyOf(this.#screen, seen);
     const readOnly = !this.#writable || this.#isKey(column);
-    const editor = element("textarea", {
-      value: cellOf(seen, column),
-      readOnly,
-      ariaLabel: `${column} of ${brief(key)}`,
-      spellcheck: false,
-    });
-    // A text area rewrites line ends, which alone is no edit.
-    const untouched = editor.value;
+    const text = textBox(cellOf(seen, column), { readOnly, ariaLabel: `${column} of ${brief(key)}` });
+    const editor = text.view;
     const close = (/** @type {boolean} */ keep) => {
       editor.onblur = null;
       if (document.activeElement === editor) cell.focus();
       editor.remove();
       cell.classList.remove("editing");
       this.#editing = false;
-      if (keep && editor.value !== untouched) this.#save(key, seen, column, editor.value);
+      if (keep && text.isChanged()) this.#save(key, seen, column, text.read());
       const waiting = this.#waiting;
       // After the click or the key that closed the editor has moved the focus.
       if (waiting) setTimeout(() => this.#waiting === waiting && this.show(waiting));
     };
-    guardTyping(editor, () => editor.value !== untouched);
+    guardTyping(editor, text.isChanged);
     // Another window, or a question that opens meanwhile, is no sign that the typing is done.
     editor.onblur = () => document.hasFocus() && !document.querySelector("dialog[open]") && close(true);
     editor.onkeydown = (event) => {

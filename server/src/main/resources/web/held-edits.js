@@ -1,24 +1,41 @@
 // The edits that a table holds against its last file: which cells they hold, and ending them.
 
-import { read } from "./api.js";
-import { cellOf } from "./format.js";
+import { ApiError, hasCode, read } from "./api.js";
+import { cellsOf, count } from "./format.js";
 import { keyColumnsOf } from "./keys.js";
 
 const KEYS_PER_BATCH = 1000;
 const KEYS_PER_LOOKUP = 100;
+const UPLOADED_SINCE = "A file has been uploaded since this list was loaded. Look at it again first.";
 
 /** @typedef {import("./table.js").Table} Table */
 
 /**
  * @param {Table} table
- * @param {string[]} keys at most 100
+ * @param {string[]} keys
+ * @param {AbortSignal} [signal]
  * @returns {Promise<Map<string, EditMark>>} by key, for those that have edits
  */
-export async function marksOf(table, keys) {
-  if (keys.length === 0) return new Map();
-  /** @type {{edits: EditMark[]}} */
-  const { edits } = await read(`${table.path}/edits/lookup`, { body: { keys } });
-  return new Map(edits.map((mark) => [mark.key, mark]));
+export async function marksOf(table, keys, signal) {
+  const marks = new Map();
+  for (let start = 0; start < keys.length; start += KEYS_PER_LOOKUP) {
+    const body = { keys: keys.slice(start, start + KEYS_PER_LOOKUP) };
+    /** @type {{edits: EditMark[]}} */
+    const { edits } = await read(`${table.path}/edits/lookup`, { body, signal });
+    for (const mark of edits) marks.set(mark.key, mark);
+  }
+  return marks;
+}
+
+/**
+ * Whether those are all of the row's columns, apart from its key.
+ * @param {Table} table
+ * @param {Row} row
+ * @param {string[]} columns
+ */
+export function holdsAll({ description }, row, columns) {
+  const given = new Set([...columns, ...(description ? keyColumnsOf(description) : [])]);
+  return Object.keys(row).every((name) => given.has(name));
 }
 
 /**
@@ -34,43 +51,40 @@ export function listEdits(table, clashes, cursor, limit) {
 
 /**
  * @param {Table} table
- * @param {string[]} keys
- */
-function clear(table, keys) {
-  return table.commit("POST", "/edits", { body: { edits: keys.map((key) => ({ op: "clear", key })) } });
-}
-
-/**
- * @param {Table} table
  * @param {HeldEdit} seen
+ * @param {number} seenVersion the table's, from before it was listed
  */
-export async function clearOne(table, seen) {
-  await requireUnchanged(table, seen);
-  await clear(table, [seen.key]);
+export function clearOne(table, seen, seenVersion) {
+  return saveIfUnchanged(table, seen, seenVersion, { op: "clear" });
 }
 
 /**
  * Saves an edit again, which ends its clash.
  * @param {Table} table
  * @param {HeldEdit} seen
+ * @param {number} seenVersion
  */
-export async function keepOne(table, seen) {
-  const { key, row, columns } = seen;
-  const cells = row && Object.fromEntries(columns.map((column) => [column, cellOf(row, column)]));
-  const keyColumns = table.description ? keyColumnsOf(table.description) : [];
-  const isWhole = row && !seen.file_row && Object.keys(row).every((name) => [...columns, ...keyColumns].includes(name));
-  const edit = cells ? { op: isWhole ? "put" : "patch", key, row: cells } : { op: "delete", key };
-  await requireUnchanged(table, seen);
-  await table.commit("POST", "/edits", { body: { edits: [edit] } });
+export function keepOne(table, seen, seenVersion) {
+  const { row, columns } = seen;
+  if (!row) return saveIfUnchanged(table, seen, seenVersion, { op: "delete" });
+  // The listing's key is folded, so a put takes its spelling from the row.
+  const isWhole = !seen.file_row && holdsAll(table, row, columns);
+  const edit = isWhole ? { op: "put", row } : { op: "patch", row: cellsOf(row, columns) };
+  return saveIfUnchanged(table, seen, seenVersion, edit);
 }
 
 /**
  * @param {Table} table
  * @param {HeldEdit} seen
+ * @param {number} seenVersion
+ * @param {{op: string, row?: Row}} edit
  */
-async function requireUnchanged(table, seen) {
-  const now = (await marksOf(table, [seen.key])).get(seen.key);
-  if (now?.version !== seen.version) throw new Error("Someone has edited this row since. Look at it again first.");
+async function saveIfUnchanged(table, { key, version }, seenVersion, edit) {
+  const edits = [{ ...edit, key, unchanged_since: Math.max(seenVersion, version) }];
+  await table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
+    if (hasCode(error, "row_changed")) throw new Error("Someone has edited this row since. Look at it again first.");
+    throw hasCode(error, "conflict") ? new Error(UPLOADED_SINCE) : error;
+  });
 }
 
 /**
@@ -84,27 +98,35 @@ export async function clearAll(table, clashes, seenVersion) {
   let cleared = 0;
   /** @type {string | null} */
   let cursor = null;
-  do {
-    const page = await listEdits(table, clashes, cursor, KEYS_PER_BATCH);
-    // Later pages are of the first one's version, so the edits of their rows are looked up afresh.
-    const marks = await currentMarks(table, page.edits);
-    const keys = marks.filter(({ version }) => version <= seenVersion).map(({ key }) => key);
-    if (keys.length > 0) await clear(table, keys);
-    cleared += keys.length;
-    cursor = page.next_cursor;
-  } while (cursor);
+  try {
+    do {
+      const page = await listEdits(table, clashes, cursor, KEYS_PER_BATCH);
+      const keys = page.edits.filter(({ version }) => version <= seenVersion).map(({ key }) => key);
+      cleared += await clearUnchanged(table, keys, seenVersion);
+      cursor = page.next_cursor;
+    } while (cursor);
+  } catch (error) {
+    throw hasCode(error, "conflict") ? new Error(`Cleared ${count(cleared, "row")}. ${UPLOADED_SINCE}`) : error;
+  }
   return cleared;
 }
 
 /**
  * @param {Table} table
- * @param {HeldEdit[]} edits
+ * @param {string[]} keys
+ * @param {number} seenVersion
+ * @returns {Promise<number>} the rows cleared
  */
-async function currentMarks(table, edits) {
-  const marks = [];
-  for (let start = 0; start < edits.length; start += KEYS_PER_LOOKUP) {
-    const keys = edits.slice(start, start + KEYS_PER_LOOKUP).map(({ key }) => key);
-    marks.push(...(await marksOf(table, keys)).values());
+async function clearUnchanged(table, keys, seenVersion) {
+  if (keys.length === 0) return 0;
+  const edits = keys.map((key) => ({ op: "clear", key, unchanged_since: seenVersion }));
+  try {
+    await table.commit("POST", "/edits", { body: { edits } });
+    return keys.length;
+  } catch (error) {
+    const outdated = new Set(error instanceof ApiError ? error.problem.outdated : []);
+    if (outdated.size === 0) throw error;
+    const others = keys.filter((_, position) => !outdated.has(position));
+    return clearUnchanged(table, others, seenVersion);
   }
-  return marks;
 }

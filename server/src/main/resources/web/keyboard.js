@@ -4,16 +4,16 @@ import { inform } from "./dialogs.js";
 import { element } from "./dom.js";
 
 const SHORTCUTS = [
-  ["/", "Find a key, or filter a list"],
   ["↑ ↓ ← →", "Move between cells"],
   ["Home End", "First and last cell of the row; with Ctrl, of the page"],
-  ["[ ]", "Previous and next page"],
   ["Enter", "Edit the cell, then save it. Or just type over it"],
   ["Tab", "Save the cell and move right"],
   ["Shift+Enter", "Break the line inside a cell"],
   ["Delete", "Delete the row"],
   ["Ctrl+Z", "Undo the edit just saved"],
   ["Esc", "Discard the edit, or leave the grid for the keys below"],
+  ["/", "Find a key, or filter a list"],
+  ["[ ]", "Previous and next page"],
   ["n", "Add a row"],
   ["1 2 3 4 5", "Rows, History, Edits, Upload, Settings"],
   ["e", "Export"],
@@ -36,6 +36,15 @@ export function showShortcuts() {
 export function chordOf({ key, altKey, ctrlKey, metaKey }) {
   if (metaKey || (ctrlKey && !altKey)) return `Control+${key}`;
   return altKey && /\w/.test(key) ? `Alt+${key}` : key;
+}
+
+/**
+ * Whether a key press would put text into a field, at once or as the start of an accent or a composed character.
+ * @param {KeyboardEvent} event
+ */
+export function isTyping(event) {
+  const isPlain = chordOf(event) === event.key || event.getModifierState("AltGraph");
+  return isPlain && (["Dead", "Process"].includes(event.key) || !/^[A-Z]\w+$/.test(event.key));
 }
 
 addEventListener("keydown", (event) => {

@@ -1,6 +1,6 @@
 // The lists of tenants and of a tenant's tables.
 
-import { listAll, write } from "./api.js";
+import { hasCode, listAll, read, write } from "./api.js";
 import { confirm, confirmByName, toast } from "./dialogs.js";
 import { button, element, emptyState, field, fill, form, heading, select } from "./dom.js";
 import { acceptDrops } from "./files.js";
@@ -114,7 +114,14 @@ function nameInput(value) {
 
 async function createTenant() {
   const name = nameInput("");
-  const action = () => write("PUT", `/v1/tenants/${name.value}`);
+  const action = async () => {
+    const path = tenantPath(name.value);
+    const existing = await read(path).catch((error) => {
+      if (!hasCode(error, "tenant_not_found")) throw error;
+    });
+    if (existing) throw new Error("There is a tenant of that name already.");
+    await write("PUT", path);
+  };
   if (await confirm({ title: "New tenant", accept: "Create", action }, field("Name", name))) {
     location.assign(link(name.value));
   }

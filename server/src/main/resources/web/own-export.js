@@ -40,10 +40,11 @@ export function versionInName(table, file) {
  * Whether at least half of that version's rows are in the file as they were.
  * @param {Table} table
  * @param {File} file
+ * @param {string} format
  * @param {number} version
  */
-export async function isMostly(table, file, version) {
-  const options = { as_edits: true, base: version, dry_run: true };
+export async function isMostly(table, file, format, version) {
+  const options = { format, as_edits: true, base: version, dry_run: true };
   /** @type {{previous_rows?: number, changed?: number, removed?: number}} */
   const counts = await runUpload(table, file, options, () => {}, new AbortController().signal).catch(
     // A conflict with later edits has the counts too.

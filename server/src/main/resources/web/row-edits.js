@@ -7,6 +7,7 @@ import { confirm } from "./dialogs.js";
 import { element } from "./dom.js";
 import { brief, cellOf } from "./format.js";
 import { isOwnRow } from "./keys.js";
+import { heldColumns } from "./undo.js";
 
 const MAX_RACES = 8;
 
@@ -46,7 +47,7 @@ async function onCurrentRow(table, key, attempt) {
  * @param {Row} seen the row as it was when the user began
  * @param {string} column
  * @param {string} value
- * @returns {Promise<{version: number, replaced: string} | null>} null if nothing was written
+ * @returns {Promise<{version: number, replaced: string, wasHeld: boolean} | null>} null if nothing was written
  */
 export function saveCell(table, key, seen, column, value) {
   const before = cellOf(seen, column);
@@ -61,15 +62,19 @@ export function saveCell(table, key, seen, column, value) {
         unasked: true,
       };
       if (!(await confirm(question, changesTable([{ key, before: null, after: body }])))) return null;
-      return { version: await table.commit("PUT", ROW, { query: { key }, body, headers }), replaced: before };
+      const version = await table.commit("PUT", ROW, { query: { key }, body, headers });
+      return { version, replaced: before, wasHeld: true };
     }
+    if (!Object.hasOwn(row, column)) throw new Error(`The column ${brief(column)} was renamed or removed meanwhile.`);
     const theirs = cellOf(row, column);
     if (theirs === value) return null;
     if (theirs !== known && !(await prefersOwn(key, column, before, theirs, value))) return null;
     known = theirs;
+    const held = await heldColumns(table, key, row);
     return {
       version: await table.commit("PATCH", ROW, { query: { key }, body: { [column]: value }, headers }),
       replaced: theirs,
+      wasHeld: held?.includes(column) ?? true,
     };
   });
 }
@@ -118,7 +123,7 @@ export function addRow(table, key, row) {
  * @param {Table} table
  * @param {string} key
  * @param {Row} seen
- * @returns {Promise<{version: number, row: Row} | null>} null if nothing was written
+ * @returns {Promise<{version: number, row: Row, held: string[] | null} | null>} null if nothing was written
  */
 export function deleteRow(table, key, seen) {
   return onCurrentRow(table, key, async (row, headers) => {
@@ -132,6 +137,7 @@ export function deleteRow(table, key, seen) {
       unasked: true,
     };
     if (changed && !(await confirm(question, changesTable([{ key, before: seen, after: row }])))) return null;
-    return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row };
+    const held = await heldColumns(table, key, row);
+    return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, held };
   });
 }

@@ -42,6 +42,8 @@ export class RowPages {
   #cursors = [null];
   /** @type {string[]} rows that the user added, which lead a large table's page */
   #added = [];
+  /** @type {Set<string>} rows that the user edited, which stay although they may no longer be what was looked for */
+  #edited = new Set();
   /** @type {string | null} */
   #wantedKey = null;
 
@@ -55,6 +57,19 @@ export class RowPages {
     this.index = Math.max(0, index);
     this.#page = null;
     this.#added = [];
+  }
+
+  /** @param {string} query */
+  find(query) {
+    if (query === this.query) return;
+    this.query = query;
+    this.#edited.clear();
+    this.turnTo(0);
+  }
+
+  /** @param {string} key of a row that the user edits */
+  keep(key) {
+    this.#edited.add(key);
   }
 
   /**
@@ -79,7 +94,7 @@ export class RowPages {
     } else if (!this.#whole || this.#whole.version < this.#table.version) {
       this.#whole = await this.#list(null, SMALL_TABLE_ROWS);
     }
-    if (this.#whole?.next_cursor === null) return this.#ofWhole(this.#whole);
+    if (this.#whole?.next_cursor === null) return this.#ofWhole(this.#whole, await this.#keysFound(description));
     return this.query ? this.#ofKey(description) : this.#ofPage(description);
   }
 
@@ -92,13 +107,30 @@ export class RowPages {
     return read(`${this.#table.path}/rows`, { query: { cursor, limit } });
   }
 
-  /** @param {RowPage} whole */
-  #ofWhole({ version, key, columns, rows }) {
+  /**
+   * Only a lookup knows which range holds an address, or how a key of several columns may be written.
+   * @param {Description} description
+   */
+  async #keysFound(description) {
+    if (!this.query) return [];
+    if (description.match === "exact" && keyColumnsOf(description).length === 1) return [this.query, this.query.trim()];
+    return (await this.#ofKey(description)).rows.map((row) => keyOf(description, row));
+  }
+
+  /**
+   * @param {RowPage} whole
+   * @param {string[]} keysFound whose rows come first
+   */
+  #ofWhole({ version, key, columns, rows }, keysFound) {
     const order = this.order ?? { column: keyColumnsOf({ key })[0], descending: false };
     const text = this.query.toLowerCase();
-    const matches = rows
-      .filter((row) => Object.values(row).some((cell) => cell.toLowerCase().includes(text)))
+    const isFound = (/** @type {Row} */ row) => keysFound.includes(keyOf({ key }, row));
+    const isShown = (/** @type {Row} */ row) =>
+      Object.values(row).some((cell) => cell.toLowerCase().includes(text)) || this.#edited.has(keyOf({ key }, row));
+    const others = rows
+      .filter((row) => isShown(row) && !isFound(row))
       .sort((a, b) => compareCells(cellOf(a, order.column), cellOf(b, order.column)) * (order.descending ? -1 : 1));
+    const matches = [...rows.filter(isFound), ...others];
     const wanted = matches.findIndex((row) => keyOf({ key }, row) === this.#wantedKey);
     this.#wantedKey = null;
     const lastIndex = Math.max(0, Math.ceil(matches.length / this.#pageRows) - 1);
@@ -112,7 +144,8 @@ export class RowPages {
   async #ofKey({ key, columns }) {
     // A pasted key often has stray spaces, but a key may really have them too.
     const found = await this.#table.lookUp([...new Set([this.query, this.query.trim()])].filter(Boolean));
-    const rows = found.rows.filter((row) => row !== null);
+    const byKey = new Map(found.rows.filter((row) => row !== null).map((row) => [keyOf({ key }, row), row]));
+    const rows = [...byKey.values()];
     return {
       version: found.version,
       key,

@@ -4,7 +4,7 @@ import { changesTable } from "./changes.js";
 import { confirm, toast, toastError } from "./dialogs.js";
 import { button, element, emptyState, errorNote, fill, form, messageOf } from "./dom.js";
 import { draftRow } from "./draft-row.js";
-import { brief } from "./format.js";
+import { brief, cellsOf } from "./format.js";
 import { Grid } from "./grid.js";
 import { marksOf } from "./held-edits.js";
 import { keyColumnsOf, keyOf, typedKeyCells } from "./keys.js";
@@ -13,6 +13,7 @@ import { addRow, deleteRow, saveCell } from "./row-edits.js";
 import { RowPages } from "./row-pages.js";
 import { mayWrite } from "./session.js";
 import { inTurn } from "./timing.js";
+import { undoDeletion, undoPatch } from "./undo.js";
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -100,8 +101,7 @@ class RowsTab {
     this.#waitingLoads++;
     return this.#loads(async () => {
       try {
-        if (this.#pages.query !== this.#find.value) this.#pages.turnTo(0);
-        this.#pages.query = this.#find.value;
+        this.#pages.find(this.#find.value);
         change?.();
         const { description } = this.#table;
         this.#show(description && (await this.#pages.load(description)));
@@ -167,7 +167,6 @@ class RowsTab {
       if (step < 0 || this.#screen?.hasNext) this.#pages.turnTo(this.#pages.index + step);
     });
     this.#sheet.scrollTop = 0;
-    if (!this.#toolbar.querySelector("button:focus:enabled")) this.#grid.focus();
   }
 
   /** @param {string} column */
@@ -199,13 +198,20 @@ class RowsTab {
    * @param {Row} seen
    * @param {string} column
    * @param {string} value
+   * @param {() => ReturnType<typeof saveCell>} [save] another way to give the cell that value
    */
-  async #save(key, seen, column, value) {
-    const saved = await this.#write(`save “${brief(value)}”`, () => saveCell(this.#table, key, seen, column, value));
-    if (saved)
-      toast(`Saved as version ${saved.version}`, () =>
-        this.#save(key, { ...seen, [column]: value }, column, saved.replaced),
-      );
+  async #save(key, seen, column, value, save = () => saveCell(this.#table, key, seen, column, value)) {
+    this.#pages.keep(key);
+    const saved = await this.#write(`save “${brief(value)}”`, save);
+    if (!saved) return;
+    const edited = { ...seen, [column]: value };
+    const takeBack = async () => {
+      const version = !saved.wasHeld && (await undoPatch(this.#table, key, column, value, saved.version));
+      return version
+        ? { version, replaced: value, wasHeld: true }
+        : saveCell(this.#table, key, edited, column, saved.replaced);
+    };
+    toast(`Saved as version ${saved.version}`, () => this.#save(key, edited, column, saved.replaced, takeBack));
   }
 
   /**
@@ -213,10 +219,14 @@ class RowsTab {
    * @param {Row} seen
    */
   async #remove(key, seen) {
-    const question = { title: "Delete this row?", accept: "Delete", danger: true };
+    const question = { title: "Delete this row?", accept: "Delete", danger: true, unasked: true };
     if (!(await confirm(question, changesTable([{ key, before: seen, after: null }])))) return;
     const deleted = await this.#write(`delete ${brief(key)}`, () => deleteRow(this.#table, key, seen));
-    if (deleted) toast(`Deleted in version ${deleted.version}`, () => this.#insert(key, deleted.row));
+    if (!deleted) return;
+    const { version, row, held } = deleted;
+    const takeBack = async () =>
+      (held && (await undoDeletion(this.#table, key, cellsOf(row, held), version))) ?? addRow(this.#table, key, row);
+    toast(`Deleted in version ${version}`, () => this.#insert(key, takeBack));
   }
 
   /** @param {string} key */
@@ -227,24 +237,26 @@ class RowsTab {
         draftRow(
           this.#screen,
           typedKeyCells(this.#screen, key),
-          (typed, row) => this.#insert(typed, row),
+          (typed, row) => this.#insert(typed, () => addRow(this.#table, typed, row)),
           () => this.#add.focus(),
         ),
       );
     }
-    area.querySelector("input")?.focus();
+    area.querySelector("textarea")?.focus();
   }
 
   /**
    * @param {string} key
-   * @param {Row} row
+   * @param {() => Promise<number | null>} add
    */
-  async #insert(key, row) {
-    const version = await this.#write(`add ${brief(key)}`, () => addRow(this.#table, key, row));
+  async #insert(key, add) {
+    const focused = document.activeElement;
+    const version = await this.#write(`add ${brief(key)}`, add);
     if (!version) return false;
     this.#find.value = "";
     await this.#load(() => this.#pages.reveal(key));
-    this.#grid.focus(key);
+    // The user may have gone on to another cell meanwhile.
+    if ([focused, document.body].includes(document.activeElement)) this.#grid.focus(key);
     toast(`Added in version ${version}`);
     return true;
   }

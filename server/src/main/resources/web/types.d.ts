@@ -10,6 +10,7 @@ interface Problem {
   code: string;
   message: string;
   line?: number;
+  outdated?: number[];
   conflicting_rows?: number;
   conflicts?: { key: string; row: Row | null; file_row: Row | null }[];
 }

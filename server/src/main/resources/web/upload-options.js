@@ -112,9 +112,14 @@ export class UploadOptions {
   }
 
   /** @param {number} version of which the file is an export */
-  proposeEdits(version) {
+  proposeBase(version) {
     this.#base.value = this.#exported.value = String(version);
-    this.#fromBase.checked = this.#asEdits.checked = true;
+    this.#fromBase.checked = true;
+    this.#showChosenFields();
+  }
+
+  proposeEdits() {
+    this.#asEdits.checked = true;
     this.#showChosenFields();
   }
 

@@ -63,16 +63,21 @@ async function separatorRemedies(file, options) {
 function conflictNote({ conflicts = [], conflicting_rows: rows = 0 }) {
   const changes = conflicts.map(({ key, row, file_row }) => ({ key, before: row, after: file_row }));
   const labels = changes.map(({ before, after }) =>
-    badge(before ? (after ? "both changed it" : "you deleted it") : "they deleted it", "warn"),
+    badge(before ? (after ? "both changed it" : "you deleted it") : "deleted since", "warn"),
   );
   return element(
     "div",
     { className: "note bad stack", role: "alert" },
-    element("h2", {}, `Someone else has changed ${count(rows, "row")} that you changed too`),
+    element(
+      "h2",
+      {},
+      `${count(rows, "row")} that you changed ${rows === 1 ? "has" : "have"} also changed in the table`,
+    ),
     element(
       "p",
       {},
-      "Nothing was saved. Their values are struck through, and yours follow. Make your file agree with theirs, or export the table again.",
+      "Nothing was saved. The table's values are struck through, and yours follow. They come from a later edit or upload, ",
+      "which may be your own. Make the file agree with them, or export the table again.",
     ),
     changesTable(changes, { labels }),
     changes.length < rows && element("p", "muted", `These are ${number(changes.length)} of them.`),

@@ -60,6 +60,20 @@ export function changesNote(result) {
 }
 
 /**
+ * Whoever corrects a file that they have saved before may take it for the whole truth.
+ * @param {UploadResult} preview
+ */
+export function laterChangesNote({ mode, base, version }) {
+  if (mode !== "edits" || version <= base) return null;
+  return element(
+    "p",
+    "note",
+    `The table has changed since version ${base}. A cell that the file has as it was then keeps its present value, `,
+    "even if an earlier upload of this file wrote that. To change a cell back, export the table again.",
+  );
+}
+
+/**
  * How the file's top was read, which for a new table nothing else has checked.
  * @param {UploadResult} result
  */

@@ -13,6 +13,7 @@ import {
   changesNote,
   clashNote,
   editsReport,
+  laterChangesNote,
   previewReport,
   savedNothing,
   shapeNote,
@@ -103,12 +104,15 @@ class FileUpload {
   }
 
   async recognizeAndStart() {
-    this.#options.proposeFormat(await formatOf(this.#file));
+    const format = await formatOf(this.#file);
+    this.#options.proposeFormat(format);
     const version = versionInName(this.#table, this.#file);
+    // However much of it was changed, an export must not undo unseen what came after it.
+    if (version) this.#options.proposeBase(version);
     if (version && this.#file.size <= PREVIEW_UNASKED_BYTES) {
       fill(this.#stage, element("p", "muted", `Comparing the file with version ${version}…`));
       this.busy = this.#form.inert = true;
-      if (await isMostly(this.#table, this.#file, version)) this.#options.proposeEdits(version);
+      if (await isMostly(this.#table, this.#file, format, version)) this.#options.proposeEdits();
       this.busy = this.#form.inert = false;
     }
     this.start();
@@ -153,6 +157,7 @@ class FileUpload {
       element("div", "heading", element("h2", {}, "What will change"), actions),
       this.#outdated,
       shapeNote(preview),
+      laterChangesNote(preview),
       clashNote(
         preview,
         options,

@@ -1,0 +1,72 @@
+// Takes an edit back as if it had not been made. Saving the old value would hold it against later files.
+
+import { hasCode } from "./api.js";
+import { cellOf, cellsOf } from "./format.js";
+import { holdsAll, marksOf } from "./held-edits.js";
+import { isOwnRow } from "./keys.js";
+
+/** A builder knows the edits, and a save waits no longer than this for one. */
+const PATIENCE_MILLIS = 10_000;
+
+/** @typedef {import("./table.js").Table} Table */
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @param {Row} row
+ * @returns {Promise<string[] | null>} the columns that edits hold; null if they hold the whole row, or if that isn't known
+ */
+export async function heldColumns(table, key, row) {
+  const marks = await marksOf(table, [key], AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => null);
+  const columns = marks?.get(key)?.columns;
+  if (!columns) return marks && [];
+  return columns.length === 0 || holdsAll(table, row, columns) ? null : columns;
+}
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @param {string} column which no edit held before
+ * @param {string} value
+ * @param {number} version of the edit
+ */
+export function undoPatch(table, key, column, value, version) {
+  return undo(table, key, version, (row, held) => {
+    const others = held.filter((name) => name !== column);
+    return row && cellOf(row, column) === value ? cellsOf(row, others) : null;
+  });
+}
+
+/**
+ * @param {Table} table
+ * @param {string} key
+ * @param {Row} cells those that edits held before
+ * @param {number} version of the deletion
+ */
+export function undoDeletion(table, key, cells, version) {
+  return undo(table, key, version, (row) => (row ? null : cells));
+}
+
+/**
+ * Ends the row's edits, and saves those again that stay. A colleague's edit may share the version, so the row is read afresh.
+ * @param {Table} table
+ * @param {string} key
+ * @param {number} version
+ * @param {(row: Row | null, held: string[]) => Row | null} staying null if the row isn't as the edit left it
+ * @returns {Promise<number | null>} null if nothing was written, since the row has moved on or the file lacks it
+ */
+async function undo(table, key, version, staying) {
+  await table.refresh();
+  const { description, version: since } = table;
+  const [marks, { rows }] = await Promise.all([marksOf(table, [key]).catch(() => null), table.lookUp([key])]);
+  const mark = marks?.get(key);
+  if (!description || mark?.version !== version) return null;
+  const cells = staying(rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null, mark.columns);
+  if (!cells) return null;
+  const patches = Object.keys(cells).length > 0 ? [{ op: "patch", key, row: cells }] : [];
+  const edits = [{ op: "clear", key, unchanged_since: since }, ...patches];
+  return table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
+    if (["row_changed", "conflict", "row_not_found"].some((code) => hasCode(error, code))) return null;
+    throw error;
+  });
+}

@@ -1,0 +1,175 @@
+// A save goes to the key and the column that the user chose, with exactly the text that they typed.
+
+import assert from "node:assert/strict";
+import { it } from "node:test";
+import {
+  button,
+  cell,
+  cluster,
+  colleagueSets,
+  HOSTS,
+  numberedRows,
+  openTable,
+  page,
+  press,
+  see,
+  storedRow,
+  storedRows,
+  table,
+  typeInto,
+} from "./browser.js";
+
+const TEAMS = "host,team,owner\ndb1,paymnets,ann\ndb2,paymnets,bob\ndb3,paymnets,cy\n";
+
+export function typing() {
+  /** @param {string} text */
+  async function paste(text) {
+    await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+    await page.evaluate((copied) => navigator.clipboard.writeText(copied), text);
+    await press("Control+v");
+  }
+
+  it("takes every printable character as the start of a value, and runs no shortcut for it", async () => {
+    await openTable(numberedRows(250));
+    await button("Next page").click();
+    await cell("v107").click();
+    for (let code = 32; code < 127; code++) {
+      const value = `${String.fromCharCode(code)}1`;
+      await page.keyboard.type(value);
+      assert.equal(await page.locator(":focus").inputValue(), value);
+      await press("Escape");
+    }
+    for (const [index, value] of ["12.50", "[a,b]", "/usr/bin", "none"].entries()) {
+      await page.keyboard.type(value);
+      await press("Enter");
+      await see(`Saved as version ${index + 2}`);
+      assert.equal((await storedRow("k107")).value, value);
+    }
+  });
+
+  it("takes an accent that is composed as the start of a value", async () => {
+    await openTable();
+    await cell("gold").click();
+    const devTools = await page.context().newCDPSession(page);
+    await devTools.send("Input.dispatchKeyEvent", { type: "rawKeyDown", key: "Dead" });
+    await devTools.send("Input.imeSetComposition", { text: "´", selectionStart: 1, selectionEnd: 1 });
+    await page.keyboard.insertText("é");
+    await devTools.detach();
+    await press(..."tain", "Enter");
+    await see("Saved as version 2");
+    assert.equal((await storedRows())[0], "web-1,core,étain");
+  });
+
+  it("turns page after page by keyboard", async () => {
+    await openTable(numberedRows(250));
+    await press("]");
+    await see("101–200 of 250");
+    await press("]");
+    await see("201–250 of 250");
+  });
+
+  it("keeps a row in sight that an edit takes out of what was found, and saves its next cell", async () => {
+    await openTable(TEAMS);
+    await page.getByLabel("Find").fill("paymnets");
+    await cell("paymnets").first().dblclick();
+    await press(..."payments", "Tab");
+    await see("Saved as version 2");
+    await press(..."zoe", "Enter");
+    await see("Saved as version 3");
+    assert.deepEqual(await storedRows(), ["db1,payments,zoe", "db2,paymnets,bob", "db3,paymnets,cy"]);
+  });
+
+  it("saves nothing, and runs no shortcut, once the selected row has left the list", async () => {
+    await openTable(TEAMS);
+    await cell("ann").click();
+    await cluster.call("DELETE", `${table}/rows/db1`);
+    await cell("ann").waitFor({ state: "detached" });
+    await cluster.call("DELETE", `${table}/rows/db3`);
+    await cell("cy").waitFor({ state: "detached" });
+    await press(..."net2", "Enter");
+    await see("The cell that you had selected has left the list");
+    await press("ArrowDown", ..."zoe", "Enter");
+    await see("Saved as version 4");
+    assert.deepEqual(await storedRows(), ["db2,paymnets,zoe"]);
+  });
+
+  it("follows the selected column when an upload takes out the one before it", async () => {
+    await openTable("host,team,owner,tier\ndb1,core,ann,gold\n");
+    await cell("ann").click();
+    await cluster.call("POST", `${table}/replace?allow_schema_change=true`, "host,owner,tier\ndb1,ann,gold\n");
+    await cell("core").waitFor({ state: "detached" });
+    await press(..."zoe", "Enter");
+    await see("Saved as version 3");
+    assert.deepEqual(await storedRows(), ["db1,zoe,gold"]);
+  });
+
+  it("edits the row of a double click's first click when the rows shift before its second", async () => {
+    await openTable(TEAMS);
+    await cell("bob").click();
+    await cluster.call("DELETE", `${table}/rows/db1`);
+    await cell("ann").waitFor({ state: "detached" });
+    await cell("cy").hover();
+    await page.mouse.down({ clickCount: 2 });
+    await page.mouse.up({ clickCount: 2 });
+    await press(..."zoe", "Enter");
+    await see("Saved as version 3");
+    assert.deepEqual(await storedRows(), ["db2,paymnets,zoe", "db3,paymnets,cy"]);
+  });
+
+  it("leaves the typing where it is when a row that was added earlier arrives", async () => {
+    await openTable();
+    await button("Add row").click();
+    await page.route(/\/row\?key=web-0$/, async (route) => {
+      await cell("gold").click();
+      await press("t");
+      await route.continue();
+    });
+    await press(..."web-0", "Enter");
+    await see("Added in version 2");
+    await press(..."in", "Enter");
+    await see("Saved as version 3");
+    assert.deepEqual((await storedRows()).slice(0, 2), ["web-0,,", "web-1,core,tin"]);
+  });
+
+  it("keeps each line break of a cell as it was, and a pasted one as it came", async () => {
+    await openTable('host,note\nweb-1,"a\r\nb\nc\rd"\n');
+    await cell("a↵b↵c↵d").click();
+    await press("Enter", "Control+Home", "!", "Control+End", "Shift+Enter", "e");
+    await paste("\nf\r\ng");
+    await press("Enter");
+    await see("Saved as version 2");
+    assert.equal((await storedRow("web-1")).note, "!a\r\nb\nc\rd\r\ne\nf\r\ng");
+  });
+
+  it("takes line breaks in a new row, pasted or typed, but none at the end of its key", async () => {
+    await openTable();
+    await button("Add row").click();
+    await paste("web-4\r\n");
+    await press("Tab");
+    await paste("a\r\nb");
+    await press("Tab", "c", "Shift+Enter", "d", "Enter");
+    await see("Added in version 2");
+    assert.deepEqual(await storedRow("web-4"), { host: "web-4", team: "a\r\nb", tier: "c\nd" });
+  });
+
+  it("takes Backspace for emptying the cell, and deletes no row for a value that is typed after Delete", async () => {
+    await openTable();
+    await cell("silver").click();
+    await press("Delete", ..."a", "Space", "b", "Enter");
+    await button("Cancel").click();
+    await cell("gold").click();
+    await press("Backspace", ..."tin", "Enter");
+    await see("Saved as version 2");
+    assert.deepEqual(await storedRows(), HOSTS.replace("gold", "tin").split("\n").slice(1, -1));
+  });
+
+  it("says that a column is gone if it is renamed under an edit", async () => {
+    await openTable();
+    await typeInto("gold", "mine");
+    await cluster.call("POST", `${table}/replace?rename=tier:level`, HOSTS.replace("tier", "level"));
+    await colleagueSets("web-2", { level: "seen" });
+    await see("version 3");
+    await press("Enter");
+    await see("Couldn't save “mine”. The column tier was renamed or removed");
+  });
+}
