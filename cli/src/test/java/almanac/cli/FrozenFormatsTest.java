@@ -36,9 +36,18 @@ class FrozenFormatsTest {
     static final Path ARCHIVES = Path.of("src/test/frozen");
     static final String TRANSCRIPT = "transcript.json";
 
-    private static final Set<String> VARYING = Set.of("stale", "message", "used", "progress", "limits");
-    private static final Set<String> VARYING_AFTER_RECOVERY =
-            Set.of("stale", "message", "used", "limits", "version", "oldest_version");
+    private static final Set<String> VARYING =
+            Set.of("stale", "message", "used", "progress", "limits", "last_upload_age_seconds");
+    private static final Set<String> VARYING_AFTER_RECOVERY = Set.of(
+            "stale",
+            "message",
+            "used",
+            "limits",
+            "version",
+            "oldest_version",
+            "oldest_version_after_upload",
+            "replaced_at",
+            "last_upload_age_seconds");
     private static final FileTime LONG_AGO = FileTime.fromMillis(1_000_000);
 
     /**
@@ -77,7 +86,9 @@ class FrozenFormatsTest {
         ClusterConfig config =
                 new ClusterConfig(frozen.folder(), onFreePorts("ports").nodes(), frozen.settings());
         config.write();
-        List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies"));
+        List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies")).stream()
+                .filter(file -> !isOnlyStaged(file, transcript))
+                .toList();
         for (Path file : copies) {
             Files.setLastModifiedTime(file, LONG_AGO);
         }
@@ -122,6 +133,14 @@ class FrozenFormatsTest {
         try (Stream<Path> files = Files.list(folder)) {
             return files.sorted().toList();
         }
+    }
+
+    /** An open upload's file, or the hashes from which its index would be built. A node may drop those. */
+    private static boolean isOnlyStaged(Path file, Transcript transcript) {
+        String[] name = file.getFileName().toString().split("-");
+        return name[0].equals("hashes")
+                || transcript.onward().stream()
+                        .anyMatch(exchange -> exchange.request().path().contains("/uploads/" + name[1]));
     }
 
     private ClusterConfig onFreePorts(String folder) throws IOException {
