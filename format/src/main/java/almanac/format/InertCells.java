@@ -28,13 +28,16 @@ public final class InertCells {
         }
         StringBuilder inert = new StringBuilder(cell.length());
         boolean atStart = true;
+        boolean atWord = false;
         for (int at = 0; at < cell.length(); ) {
             int character = cell.codePointAt(at);
-            if (atStart && FORMULA_STARTS.indexOf(character) >= 0) {
+            // Cut at spaces, a sign that stands alone is no formula.
+            if ((atStart || (atWord && !cell.startsWith(" ", at + 1))) && FORMULA_STARTS.indexOf(character) >= 0) {
                 inert.append('\'');
             }
             inert.appendCodePoint(character);
             atStart = BREAKS.indexOf(character) >= 0 || (atStart && mayBeSkipped(character));
+            atWord = character == ' ' || (atWord && mayBeSkipped(character));
             at += Character.charCount(character);
         }
         return inert.toString();

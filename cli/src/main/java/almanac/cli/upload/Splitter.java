@@ -84,6 +84,7 @@ final class Splitter implements AutoCloseable {
             sourceBytes += length;
             text.feed(length == piece.length ? piece : Arrays.copyOf(piece, length));
         }
+        text.requireWhole(1);
         textBytes += next.length();
         expansion = (double) textBytes / Math.max(1, sourceBytes);
         return next;

@@ -1,5 +1,6 @@
 package almanac.cli.upload;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import almanac.engine.port.Encoding;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.server.csv.CsvFault;
 import almanac.server.csv.Slice;
+import almanac.server.http.CsvRequest;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
@@ -17,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -87,6 +90,19 @@ class SplitterTest {
                     })
                     .isInstanceOf(CsvFault.class);
         }
+    }
+
+    @Test
+    void bytesThatAreNotTextInACommentNeverEndAFileAsIfWhole() {
+        byte[] file = ("k,v\n" + "a,1\n".repeat(30_000) + "# \235\nb,2\n").getBytes(ISO_8859_1);
+        Dialect dialect =
+                CsvRequest.dialect(Map.of("comment", "#", "charset", "windows-1252"), Encoding.Compression.NONE);
+        assertThatThrownBy(() -> {
+                    try (Splitter splitter = new Splitter(new ByteArrayInputStream(file), dialect, PART_BYTES)) {
+                        while (splitter.next() != null) {}
+                    }
+                })
+                .hasMessageContainingAll("Line 30002", "aren't text");
     }
 
     private static String rows(Random random) {

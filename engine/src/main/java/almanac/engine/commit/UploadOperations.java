@@ -114,7 +114,7 @@ final class UploadOperations {
             rebased = rebase(
                     upload,
                     file.built(),
-                    Rebased.nothing(upload.terms(node.clock().millis()), /* reportMayStop= */ false));
+                    Rebased.nothing(upload.terms(node.clock().millisInStep()), /* reportMayStop= */ false));
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;

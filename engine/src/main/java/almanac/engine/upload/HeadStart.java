@@ -102,6 +102,6 @@ final class HeadStart implements AutoCloseable {
                 && !upload.isRestore()
                 && !upload.options().dryRun()
                 && node.settings().pastUploads() > 0;
-        return Rebased.nothing(upload.terms(node.clock().millis()), reportMayStop);
+        return Rebased.nothing(upload.terms(node.clock().millisInStep()), reportMayStop);
     }
 }

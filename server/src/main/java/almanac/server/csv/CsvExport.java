@@ -14,6 +14,7 @@ public final class CsvExport {
     private static final byte[] COMMA = {','};
     private static final byte[] QUOTE = {'"'};
     private static final byte[] LINE_BREAK = {'\n'};
+    private static final byte[] CARRIAGE_RETURN = {'\r'};
     private static final boolean[] NEEDS_QUOTES = new boolean[256];
 
     static {
@@ -48,6 +49,10 @@ public final class CsvExport {
             boolean likeHeader = Arrays.equals(values[0], names[0]) && Arrays.deepEquals(values, names);
             for (int column = 0; column < values.length; column++) {
                 cell(out, values[column], likeHeader || (column == 0 && ReportLines.mayStartWith(values[0])));
+                if (likeHeader && column == values.length - 1 && quotesAll(schema.columns())) {
+                    // Quotes don't set it apart from such a header, so its line break does.
+                    out.raw(CARRIAGE_RETURN, 0, 1);
+                }
                 endCell(out, schema, column);
             }
         }

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeaderSearch {
     /** What Excel and Windows PowerShell write above a header. */
-    private static final Pattern PROLOGUE = Pattern.compile(
-            "[,;\t| \r\n]*+(?:(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*|#TYPE [\\w.+`]+)(?=[\r\n]|$)");
+    private static final Pattern PROLOGUE =
+            Pattern.compile("[,;\t| \r\n]*+(?:(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*|"
+                    + ReportLines.TYPE_LINE + ")(?=[\r\n]|$)");
 
     private static final int WINDOW_BYTES = RecordScanner.RECORD_TEXT_BYTES;
 
@@ -138,7 +139,7 @@ public final class HeaderSearch {
             sample.refuseQuotedRows();
         }
         List<String> names = ColumnNames.of(row, cells);
-        ReportLines report = new ReportLines(row.content(), names, underline, layout.skipReportLines());
+        ReportLines report = new ReportLines(row, names, underline, layout.skipReportLines());
         rowsStart = body.text().from();
         return new Header(names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample));
     }
@@ -151,7 +152,7 @@ public final class HeaderSearch {
         }
         TopRow row = new TopRow(CsvExport.line(names, separator), top.line(), 0, "", names.size());
         Sample sample = new Sample(row, row.cells(separator), below, separator);
-        ReportLines report = new ReportLines(row.content(), names, "", layout.skipReportLines());
+        ReportLines report = new ReportLines(row, names, "", layout.skipReportLines());
         rowsStart = top.text().from();
         return new Header(names, names.size(), separator, 0, top.line(), syntax, report, padding(sample));
     }

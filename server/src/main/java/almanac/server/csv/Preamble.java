@@ -73,6 +73,11 @@ final class Preamble {
         if (followsBlank(rows, wide) && (separatorKnown || isTitle(rows, wide))) {
             return wide;
         }
+        if (!followsBlank(rows, wide)
+                && rows.getFirst().cells().getFirst().text().isBlank()) {
+            // A header whose first column has no name, as data frames write it.
+            return 0;
+        }
         TopRow candidate = rows.get(wide);
         throw candidate.fault(
                 "this row has several cells, but line " + rows.getFirst().line()
@@ -119,9 +124,13 @@ final class Preamble {
             // A spreadsheet filled the title's row up to the table's width.
             return true;
         }
-        boolean fitsOneColumn = candidate.separator() != ',' && candidate.separator() != '\t';
+        boolean cannotBeValues = switch (candidate.separator()) {
+            case ',', '\t' -> true;
+            case ';' -> first.content().contains(" ");
+            default -> false;
+        };
         return candidate.cells().stream().allMatch(cell -> cell.text().isEmpty() || cell.looksLikeName())
-                && (header == 1 || first.content().contains(" ") || !fitsOneColumn || standsAboveValues(rows, header));
+                && (cannotBeValues || standsAboveValues(rows, header));
     }
 
     /** Whether the row holds names, one of them above nothing but numbers, addresses or the like. */

@@ -20,9 +20,10 @@ final class RecordScanner {
 
     static final String ROW_TOO_LONG = "the row is over the limit of " + (Limits.ROW_BYTES >> 20)
             + " MiB. Shorten it, or look there for an unclosed quote or missing line breaks.";
+    static final String CHARSET_CURE =
+            " Save the file as UTF-8, or name its charset, such as charset=windows-1252 or charset=utf-16le.";
     private static final String NOT_TEXT =
-            "the row holds bytes that aren't text in the file's charset, or an unquoted NUL."
-                    + " Save the file as UTF-8, or name its charset, such as charset=windows-1252 or charset=utf-16le.";
+            "the row holds bytes that aren't text in the file's charset, or an unquoted NUL." + CHARSET_CURE;
 
     /** Where each cell of the current record starts. Cells past the arrays' end are only counted. */
     final int[] starts;

@@ -1,5 +1,6 @@
 package almanac.server.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Problem;
@@ -17,29 +18,41 @@ final class ReportLines {
     static final String CURE =
             " To leave out such lines, pass report_lines=skip. If it is a row, pass report_lines=keep.";
 
+    /** What Windows PowerShell writes above a header. */
+    static final String TYPE_LINE = "#TYPE [\\w.+`]+";
+
     private static final Pattern FOOTER = Pattern.compile("\\s*(\\(\\d+ (rows?|row\\(s\\))( affected)?\\)"
-            + "|(\\d+|no) rows? (selected\\.?|in set \\(.*\\))|Completion time: \\d{4}-\\S+)\\s*");
-    private static final int LONGEST_FOOTER = 64;
+            + "|(\\d+|no) rows? (selected\\.?|in set \\(.*\\))|Completion time: \\d{4}-[^\\s\"]+|" + TYPE_LINE
+            + ")\\s*");
+    private static final int LONGEST_FOOTER = 120;
     private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
 
     private static final byte MARK_START = (byte) 0xef;
 
     private final byte[] header;
     private final byte[] underline;
-    private final boolean findsHeader;
+    private final String headerEnd;
+    /** The header's names could be a row's values, and their quotes prove nothing. */
+    private final boolean headerInDoubt;
+    /** An export sets such a row apart from its header by ending it with CRLF. */
+    private final boolean likeExport;
+
     private final boolean skips;
     private final boolean keeps;
     private final long headerStart;
     private final long headerMask;
 
     /** {@code underline} is empty if there is none. {@code skip} is the client's choice, if it made one. */
-    ReportLines(String header, List<String> names, String underline, @Nullable Boolean skip) {
-        this.header = header.getBytes(UTF_8);
+    ReportLines(TopRow header, List<String> names, String underline, @Nullable Boolean skip) {
+        this.header = header.content().getBytes(UTF_8);
+        headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
         this.underline = underline.getBytes(UTF_8);
         keeps = Boolean.FALSE.equals(skip);
         skips = skip != null ? skip : names.size() > 1 || !underline.isEmpty();
-        // An export can't set a row apart from a header that is all in quotes itself.
-        findsHeader = !keeps && !CsvExport.quotesAll(names);
+        headerInDoubt = skip == null && CsvExport.quotesAll(names);
+        likeExport = headerInDoubt
+                && headerEnd.equals("\n")
+                && Arrays.equals(this.header, CsvExport.line(names, (byte) ',').array());
         headerStart = Words.get(Arrays.copyOf(this.header, Long.BYTES), 0);
         // With an underline, every row is looked at.
         headerMask = !underline.isEmpty()
@@ -79,7 +92,8 @@ final class ReportLines {
             return false;
         }
         byte last = cell[cell.length - 1];
-        boolean likeFooter = cell.length > 6 && (last == ')' || last == '.' || last == 'd' || cell[0] == 'C');
+        boolean likeFooter =
+                cell.length > 6 && (last == ')' || last == '.' || last == 'd' || cell[0] == 'C' || cell[0] == '#');
         return startsWith(cell, 0, cell.length, MARK) || isMarks(cell) || (likeFooter && isFooter(Slice.of(cell)));
     }
 
@@ -98,12 +112,22 @@ final class ReportLines {
 
     /** The header and its underline, or else a blank line, so that the next row is not taken for one. */
     String top() {
-        return new String(header, UTF_8) + "\n" + new String(underline, UTF_8) + "\n";
+        return new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
     }
 
     /** Whether they are left out, rather than refused or kept. */
     boolean skips() {
         return skips;
+    }
+
+    /** Whether a line that {@link #isAt} found is left out, rather than refused. */
+    boolean skipsRepeats() {
+        return skips && !headerInDoubt;
+    }
+
+    /** Whether the record starts with a byte-order mark that can't be taken for its text. */
+    boolean isMarkAt(byte[] text, int at, int end) {
+        return !keeps && startsWith(text, at, end, MARK);
     }
 
     /** Rules out most rows by their first eight bytes. */
@@ -115,7 +139,9 @@ final class ReportLines {
     /** Whether the record at {@code at} is the header or its underline again. */
     boolean isAt(byte[] text, int at, int end) {
         int unmarked = startsWith(text, at, end, MARK) ? at + MARK.length : at;
-        return (findsHeader && isLine(text, unmarked, end, header))
+        return (!keeps
+                        && isLine(text, unmarked, end, header)
+                        && !(likeExport && text[unmarked + header.length] == '\r'))
                 || (underline.length > 0 && isLine(text, at, end, underline));
     }
 
@@ -126,7 +152,7 @@ final class ReportLines {
         while (last > 0 && lines.get(last).isBlank()) {
             last--;
         }
-        if (!skips && !keeps && last > 0 && FOOTER.matcher(lines.get(last)).matches()) {
+        if (!skips && !keeps && last > 0 && isFooter(Slice.of(lines.get(last).getBytes(ISO_8859_1)))) {
             throw new CsvFault(
                     last - lines.size(), Problem.quote(lines.get(last)) + " looks like a report's last line." + CURE);
         }

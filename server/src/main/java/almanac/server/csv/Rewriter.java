@@ -28,6 +28,11 @@ final class Rewriter {
     private State state = State.LINE_START;
     private int commentMatched;
     private boolean afterBackslash;
+    private boolean afterEscapedCarriageReturn;
+    /** Whether the output ends in a line's CR, and whether padding has been dropped since. */
+    private boolean endsInCarriageReturn;
+
+    private boolean paddedSince;
     private byte[] cell = new byte[64];
     private int cellBytes;
     private boolean cellNeedsQuotes;
@@ -103,14 +108,18 @@ final class Rewriter {
         if (next == '"' && syntax.quotes()) {
             state = State.QUOTED;
             cellNeedsQuotes = true;
-        } else if (!isPadding(next)) {
+        } else if (isPadding(next)) {
+            paddedSince = true;
+        } else {
             state = State.PLAIN;
             inCell(next);
         }
     }
 
     private void inCell(byte next) {
-        if (afterBackslash) {
+        boolean endsEscapedBreak = afterEscapedCarriageReturn && next == '\n';
+        afterEscapedCarriageReturn = afterBackslash && next == '\r';
+        if (afterBackslash || endsEscapedBreak) {
             afterBackslash = false;
             if (next != '"' && next != '\\' && !endsCell[next & 0xff]) {
                 add((byte) '\\');
@@ -176,7 +185,13 @@ final class Rewriter {
     }
 
     private void endCell(byte end) {
+        if (end == '\n' && endsInCarriageReturn && paddedSince) {
+            // Two line breaks must not become one CRLF.
+            write((byte) ' ');
+        }
         write(end);
+        endsInCarriageReturn = end == '\r';
+        paddedSince = false;
         state = RecordCutter.isLineBreak(end) ? State.LINE_START : State.CELL_START;
     }
 
@@ -198,6 +213,7 @@ final class Rewriter {
     }
 
     private void writeOpenCell() {
+        endsInCarriageReturn &= cellBytes == 0 && !cellNeedsQuotes;
         if (cellNeedsQuotes) {
             write((byte) '"');
         }

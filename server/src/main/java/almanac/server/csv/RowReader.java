@@ -110,9 +110,15 @@ public final class RowReader implements RowSource {
     private void skipReportLines() {
         while (report.isAt(text, scanner.position(), length)) {
             scanner.next();
-            if (!report.skips()) {
+            if (!report.skipsRepeats()) {
                 throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
             }
+        }
+        if (report.isMarkAt(text, scanner.position(), length)) {
+            throw new CsvFault(
+                    scanner.lines(),
+                    "the row starts with a byte-order mark, as in files that were joined. Send each file as a part, or"
+                            + " remove the mark. If it belongs to the cell, pass report_lines=keep.");
         }
     }
 

@@ -20,7 +20,7 @@ public final class TextInput implements AutoCloseable {
     private final HashStream128 digest = Hashing.xxh3_128().hashStream();
     private @Nullable String head;
     private final long limitBytes;
-    private final boolean isText;
+    private final FileFormat format;
     private Slice plain = Slice.EMPTY;
     /** The first bytes, until there are enough to tell what the file is. */
     private @Nullable Slice start = Slice.EMPTY;
@@ -33,7 +33,7 @@ public final class TextInput implements AutoCloseable {
 
     public TextInput(Dialect dialect, long limitBytes) {
         this.limitBytes = limitBytes;
-        isText = dialect.encoding().format() != FileFormat.PARQUET;
+        format = dialect.encoding().format();
         transcoder = new Transcoder(charset(dialect.encoding().charset()));
         unzipper = switch (dialect.encoding().compression()) {
             case NONE -> null;
@@ -80,7 +80,8 @@ public final class TextInput implements AutoCloseable {
             head = digest();
             digest.putBytes(next.array(), next.to() - rest, rest);
         }
-        Slice text = skipping ? Slice.EMPTY : isText ? transcoder.convert(checked(next), ended) : next;
+        Slice text =
+                skipping ? Slice.EMPTY : format == FileFormat.PARQUET ? next : transcoder.convert(checked(next), ended);
         if (text.length() > 0) {
             insideLine = !RecordCutter.isLineBreak(text.array()[text.to() - 1]);
         }
@@ -97,9 +98,22 @@ public final class TextInput implements AutoCloseable {
         skipping = true;
     }
 
-    /** Whether all the text has been given out. */
+    /** Whether all the text has been given out. That may be less than the file: see {@link #requireWhole}. */
     public boolean ended() {
         return ended || (transcoder.flawed() && !skipping);
+    }
+
+    /**
+     * Refuses a file whose text stops at undecodable input. The text ends in a byte that no row may hold, so a reader of
+     * rows usually finds that flaw first, but not in a line that it leaves out.
+     */
+    public void requireWhole(int part) {
+        if (transcoder.flawed()) {
+            throw new CsvFault(
+                            transcoder.lineBreaks(),
+                            "the line holds bytes that aren't text in the file's charset." + RecordScanner.CHARSET_CURE)
+                    .locate(format, part, 1);
+        }
     }
 
     /** The unzipped bytes read so far. */
@@ -107,8 +121,9 @@ public final class TextInput implements AutoCloseable {
         return bytes;
     }
 
-    /** Of all that was read. */
-    public RowParser.Totals totals(boolean endsInsideLine) {
+    /** Of the whole file. */
+    public RowParser.Totals totals(int part, boolean endsInsideLine) {
+        requireWhole(part);
         return new RowParser.Totals(bytes, digest(), head == null ? digest() : head, endsInsideLine);
     }
 

@@ -27,6 +27,8 @@ final class Transcoder {
     private @Nullable CharsetDecoder decoder;
     private Slice undecoded = Slice.EMPTY;
     private boolean flawed;
+    private long lineBreaks;
+    private boolean afterCarriageReturn;
 
     Transcoder(Charset declared) {
         this.declared = declared;
@@ -35,6 +37,11 @@ final class Transcoder {
     /** Whether the text was cut off at undecodable input. Nothing after that is worth converting. */
     boolean flawed() {
         return flawed;
+    }
+
+    /** Those before the flaw, if there is one. */
+    long lineBreaks() {
+        return lineBreaks;
     }
 
     Slice convert(Slice next, boolean last) {
@@ -65,6 +72,10 @@ final class Transcoder {
         CharBuffer chars = CharBuffer.allocate((int) Math.ceil(with.maxCharsPerByte()) * input.length() + 2);
         flawed = with.decode(bytes, chars, last).isError();
         Slice text = Slice.of(chars.flip().toString().getBytes(UTF_8));
+        for (byte next : text.array()) {
+            lineBreaks += next == '\r' || (next == '\n' && !afterCarriageReturn) ? 1 : 0;
+            afterCarriageReturn = next == '\r';
+        }
         if (flawed) {
             return text.followedBy(Slice.of(NOT_TEXT));
         }

@@ -220,7 +220,14 @@ final class CsvSource implements RowParser.Source {
 
         @Override
         public boolean accept(Slice text, boolean last) {
-            header = search.add(text, last);
+            try {
+                header = search.add(text, last);
+            } catch (AlmanacException refusal) {
+                if (refusal.code() == ErrorCode.EMPTY_UPLOAD) {
+                    input.requireWhole(part);
+                }
+                throw refusal;
+            }
             if (header == null) {
                 return true;
             }
@@ -271,7 +278,7 @@ final class CsvSource implements RowParser.Source {
             if (last || cutter.overflowed()) {
                 parse(cutter.takeAll());
                 cutter.checkEnd();
-                pipeline.finish(input.totals(input.endsInsideLine()));
+                pipeline.finish(input.totals(part, input.endsInsideLine()));
                 return false;
             }
             parse(cutter.readyBytes() >= memory.gatherBytes() ? cutter.take() : List.of());

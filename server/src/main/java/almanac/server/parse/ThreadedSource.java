@@ -90,7 +90,7 @@ final class ThreadedSource implements RowParser.Source {
         run(queue.end(), () -> {
             try {
                 requireNonNull(reader).readRows(places, handlers, queue);
-                queue.finish(input.totals(format == FileFormat.JSONL && input.endsInsideLine()));
+                queue.finish(input.totals(part, format == FileFormat.JSONL && input.endsInsideLine()));
             } catch (RuntimeException e) {
                 queue.failAfterChunks(e);
             }

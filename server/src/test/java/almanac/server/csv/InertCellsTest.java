@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class InertCellsTest {
     @Test
     void formulaBehindWhatASpreadsheetSkipsOrSplitsAtIsMarkedAsText() {
+        assertThat(InertCells.of("see =1+1 there", false)).isEqualTo("see '=1+1 there");
         assertThat(InertCells.of("\0=1+1", false)).isEqualTo("\0'=1+1");
         assertThat(InertCells.of("x;=1+1;y", false)).isEqualTo("x;'=1+1;y");
         assertThat(InertCells.of("x\n\" @a\t-1", false)).isEqualTo("x\n\" '@a\t'-1");
@@ -38,6 +39,7 @@ class InertCellsTest {
             List<String> inert = List.of(InertCells.of(cells.get(0), true), InertCells.of(cells.get(1), false));
             String line = new String(CsvExport.header(new Schema(inert, 0)), UTF_8);
             assertThat(line).doesNotContainPattern("(^|[;|\t\r\n])[\0\" ]*[-=+@]");
+            assertThat(line).doesNotContainPattern(" [\0\"]*[-=+@](?! |1+\"\n$)");
         }
     }
 }

@@ -250,7 +250,8 @@ class CsvFuzzTest {
             for (CsvRecord record : reader) {
                 List<String> cells = record.getFields();
                 boolean blank = String.join("", cells).isEmpty() || lines[(int) line - 1].matches("[, \t]*");
-                if (!blank && (cells.size() != 3 || cells.getFirst().isEmpty())) {
+                boolean marked = lines[(int) line - 1].startsWith("\uFEFF");
+                if (marked || (!blank && (cells.size() != 3 || cells.getFirst().isEmpty()))) {
                     return line;
                 }
                 if (!blank && line > 1) {

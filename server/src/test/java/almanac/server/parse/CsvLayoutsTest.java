@@ -12,6 +12,9 @@ import almanac.engine.ErrorCode;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.upload.Duplicates;
+import almanac.format.Cells;
+import almanac.format.Schema;
+import almanac.server.csv.CsvExport;
 import almanac.server.http.CsvRequest;
 import almanac.server.parse.Uploads.Table;
 import java.util.HashMap;
@@ -108,6 +111,17 @@ class CsvLayoutsTest {
                 arguments("A,B\nby,me\n,\nk,v\na,1\nb,2\n", 4, "title", "skip_lines=3", "k¦v/a¦1/b¦2"),
                 arguments("Hosts\nk,v\na,1\n", 2, "title", "skip_lines=1", "k¦v/a¦1"),
                 arguments("tag\nred\n\na|b\nc|d\n", 4, "single", "delimiter=comma", "tag/a|b/c|d/red"),
+                arguments("pattern\n\nfoo|bar\nred|blue\n", 3, "single", "delimiter=comma", "pattern/foo|bar/red|blue"),
+                arguments("my tags\n\na|b\nc|d\n", 3, "single", "delimiter=comma", "my tags/a|b/c|d"),
+                arguments("0,1\na,x\n0,1\nb,y\n", 3, "header", "report_lines=skip", "0¦1/a¦x/b¦y"),
+                arguments("0,1\na,x\n0,1\n", 3, "header", "report_lines=keep", "0¦1/0¦1/a¦x"),
+                arguments("\"a,b\",\"c,d\"\na,x\n\"a,b\",\"c,d\"\n", 3, "header", "report_lines=skip", "a,b¦c,d/a¦x"),
+                arguments(
+                        "\"a,b\",\"c,d\"\r\na,x\r\n\"a,b\",\"c,d\"\r\n",
+                        3,
+                        "header",
+                        "report_lines=skip",
+                        "a,b¦c,d/a¦x"),
                 arguments("ip\na\nip\nb\n", 3, "header", "report_lines=skip", "ip/a/b"),
                 arguments("ip\na\nip\nb\n", 3, "header", "report_lines=keep", "ip/a/b/ip"),
                 arguments("ip\n(0 rows)\n\n", 2, "(0 rows)", "report_lines=skip", "ip"),
@@ -182,6 +196,86 @@ class CsvLayoutsTest {
             assertThat(refusal(() -> read(flawed, options, 5000)).problem().details())
                     .containsEntry("line", 7L);
         }
+    }
+
+    static Stream<Arguments> undecodable() {
+        return Stream.of(
+                arguments("k,v\na,1\n# \235\nb,2\n", "comment=#", 3),
+                arguments("k,v\r\n" + "a,1\r\n".repeat(50_000) + "#\235\r\nb,2\r\n", "comment=#", 50_002),
+                arguments("#\r#\235\nk,v\na,1\n", "comment=#", 2),
+                arguments("Prices \235\nk,v\na,1\n", "skip_lines=1", 1),
+                arguments("Prices \235\na,1\n", "skip_lines=1&columns=k,v", 1),
+                arguments("k,v\na,\"two\nlines \235\"\nb,2\n", "comment=#", 2));
+    }
+
+    @ParameterizedTest(name = "{1}, line {2}")
+    @MethodSource("undecodable")
+    void bytesThatAreNotTextNeverEndAFileAsIfWhole(String file, String options, long line) {
+        for (int pieceBytes : new int[] {1, 1000}) {
+            AlmanacException refusal =
+                    refusal(() -> read(file.getBytes(ISO_8859_1), options + "&charset=windows-1252", pieceBytes));
+            assertThat(refusal).hasMessageContaining("aren't text");
+            assertThat(refusal.problem().details()).containsEntry("line", line);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r", "\r\n"})
+    void backslashEscapesAWholeLineBreak(String end) {
+        assertReads("k\none\\\ntwo\nz\n".replace("\n", end), "escape=backslash", "k/one" + end + "two/z");
+        assertReads("k,v\na,x\\\n\nb,y\n".replace("\n", end), "escape=backslash", "k¦v/a¦x" + end + "/b¦y");
+        assertReads("In C:\\\n\n\nk,v\na,1\nb,2\n".replace("\n", end), "escape=backslash", "k¦v/a¦1/b¦2");
+    }
+
+    @Test
+    void trimmedLineBetweenTwoLineBreaksStillCounts() {
+        assertReads("\r \nk,v\na,1\n", "trim=true", "k¦v/a¦1");
+        assertThat(refusal(() -> read("k,v\r \na\n".getBytes(UTF_8), "trim=true", 9))
+                        .problem()
+                        .details())
+                .containsEntry("line", 3L);
+    }
+
+    @Test
+    void markAtTheStartOfALaterRowIsNeverStoredUnasked() {
+        String joined = "\uFEFFa,1\n\uFEFFb,2\n";
+        AlmanacException refusal = refusal(() -> read(joined.getBytes(UTF_8), "columns=k,v", 9));
+        assertThat(refusal).hasMessageContainingAll("byte-order mark", "report_lines=keep");
+        assertThat(refusal.problem().details()).containsEntry("line", 2L);
+        assertReads(joined, "columns=k,v&report_lines=keep", "k¦v/a¦1/\uFEFFb¦2");
+    }
+
+    @Test
+    void joinedPowerShellFilesLoseTheirTypeLines() {
+        String top = "#TYPE Selected.System.ServiceProcess.ServiceController\r\n\"Name\"\r\n";
+        assertReads(top + "\"a\"\r\n" + top + "\"b\"\r\n", "report_lines=skip", "Name/a/b");
+    }
+
+    @Test
+    void headerWithAnUnnamedFirstColumnIsNotTakenForATitle() {
+        AlmanacException refusal = refusal(() -> read(",team\nweb,a\ndb,b\n".getBytes(UTF_8), "", 9));
+        assertThat(refusal).hasMessageContaining("no name").hasMessageNotContaining("skip_lines=1");
+    }
+
+    static Stream<Arguments> awkwardTables() {
+        return Stream.of(
+                arguments(List.of("k"), List.of("Done.\nCompletion time: 2024-05-01T10:00:00")),
+                arguments(List.of("k"), List.of("3 rows in set (" + "x".repeat(60) + ")")),
+                arguments(List.of("k"), List.of("3 rows in set (" + "x".repeat(108) + ")")),
+                arguments(List.of("k"), List.of("#TYPE a")),
+                arguments(List.of("0"), List.of("0")),
+                arguments(List.of("0", "1"), List.of("0", "1")),
+                arguments(List.of("a, b", "c, d"), List.of("a, b", "c, d")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("awkwardTables")
+    void exportComesBackUnchanged(List<String> columns, List<String> row) {
+        Schema schema = new Schema(columns, 0);
+        List<String> cells = row.subList(1, row.size());
+        byte[] rows = CsvExport.rows(schema, List.of(row.getFirst().getBytes(UTF_8)), List.of(Cells.encode(cells)));
+        assertThat(read((new String(CsvExport.header(schema), UTF_8) + new String(rows, UTF_8)).getBytes(UTF_8), "", 9))
+                .isEqualTo(new Table(columns, Map.of(row.getFirst(), cells)));
     }
 
     @Test
