@@ -10,7 +10,10 @@ public final class ObjectNames {
     public static final String PACKS = "pack/";
     public static final String SEGMENTS = "segment/";
 
-    private static final Pattern OURS = Pattern.compile("[a-z]+(/[0-9a-f]{16}){1,2}");
+    private static final Pattern OURS = Pattern.compile("[a-z]+/[0-9a-f]{16}([/x][0-9a-f]{16})?");
+
+    /** Stands for the slash before the number of a segment's later form, and sorts after it. */
+    private static final char FORM = 'x';
 
     /** Set in the sequence of a difference's file. No writer counts so far. */
     static final long DIFFERENCE_BIT = 1L << 31;
@@ -34,10 +37,18 @@ public final class ObjectNames {
         return SEGMENTS + Ids.text(claim);
     }
 
-    /** The name under which a segment is saved again, once some of it is erased. It sorts after those before it. */
+    /**
+     * The name under which a segment is saved again, once some of it is erased. It sorts after those before it. It lies beside
+     * them, since an S3 server that keeps a tree of files can't hold both {@code a} and {@code a/b}.
+     */
     public static String nextForm(String segment) {
         String first = segment(owner(segment));
-        return first + "/" + Ids.text(segment.equals(first) ? 1 : sequence(segment) + 1);
+        return first + FORM + Ids.text(segment.equals(first) ? 1 : sequence(segment) + 1);
+    }
+
+    /** Whether it is a later form as version 1 named it, under the segment's first name. */
+    public static boolean isNestedForm(String name) {
+        return name.startsWith(SEGMENTS) && name.indexOf('/', SEGMENTS.length()) >= 0;
     }
 
     public static String prefix(Address.Kind kind) {
@@ -49,11 +60,11 @@ public final class ObjectNames {
     }
 
     public static long owner(String name) {
-        return Ids.parse(name.split("/")[1]);
+        return Ids.parse(partsOf(name)[1]);
     }
 
     public static long sequence(String name) {
-        return Ids.parse(name.split("/")[2]);
+        return Ids.parse(partsOf(name)[2]);
     }
 
     /** Whether it is a run's file with a table's rows. Such a file goes to every copy, and is seldom read in pieces. */
@@ -62,5 +73,9 @@ public final class ObjectNames {
                 && isOurs(name)
                 && sequence(name) >= 0
                 && (sequence(name) & DIFFERENCE_BIT) != 0;
+    }
+
+    private static String[] partsOf(String name) {
+        return name.replace(FORM, '/').split("/");
     }
 }

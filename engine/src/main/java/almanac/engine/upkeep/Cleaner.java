@@ -129,6 +129,10 @@ public final class Cleaner {
                 .toList();
 
         Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
+        // A purge may keep a table's file, so what it left is known only while the table can be read.
+        erasures.stream()
+                .filter(erasure -> marks.hasRead(erasure.name()))
+                .forEach(erasure -> live.ofOneTable().addAll(erasure.get().formerOwners()));
         Set<Long> spared = suspects.among(
                 Stream.concat(lasting.keySet().stream(), bases.keySet().stream())
                         .collect(Collectors.toSet()),
@@ -141,12 +145,12 @@ public final class Cleaner {
         Troubles troubles = node.scheduler().troubles();
         troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
         if (!onHold) {
-            troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
+            boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
             troubles.attempt("sweep", () -> sweep(sweeps, horizon, lasting, unnamed));
             troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
             LongPredicate needed =
                     owner -> open.contains(owner) || live.owners().contains(owner);
-            troubles.attempt(
+            boolean runsAreGone = troubles.attempt(
                     "delete purged runs", () -> Listings.delete(node, eraser.purgedAmong(runs, erasures, needed)));
             troubles.attempt(
                     "erase",
@@ -156,7 +160,8 @@ public final class Cleaner {
                                     .toList(),
                             segments,
                             packs,
-                            horizon));
+                            horizon,
+                            filesAreGone && runsAreGone));
         }
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
         for (long claim : folder.due(packs)) {
@@ -175,13 +180,14 @@ public final class Cleaner {
             List<Versioned<Erasure>> erasures,
             Map<Long, List<Listed>> segments,
             Map<Long, List<Listed>> packs,
-            Horizon horizon) {
+            Horizon horizon,
+            boolean othersAreGone) {
         long oldestUnfolded = folder.due(packs).stream().reduce(Long.MAX_VALUE, Math::min);
         eraser.dropSuperseded(segments);
         eraser.eraseShares(
                 erasures,
                 segments,
-                oldestUnfolded,
+                othersAreGone ? oldestUnfolded : 0,
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         eraser.forget(erasures, horizon);
     }

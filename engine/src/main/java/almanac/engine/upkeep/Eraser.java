@@ -86,13 +86,10 @@ final class Eraser {
      * Goes on with a pass over the segments until the deadline. Erasures that come meanwhile wait for the next pass.
      *
      * @param segments listed after these erasures were recorded, and after the packs
-     * @param oldestUnfolded the first claim that still had packs then
+     * @param endBefore only erasures below this revision may end. It is at most the first claim that still had packs then
      */
     void eraseShares(
-            List<Versioned<Erasure>> erasures,
-            Map<Long, List<Listed>> segments,
-            long oldestUnfolded,
-            long untilMillis) {
+            List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments, long endBefore, long untilMillis) {
         if (!isMidway) {
             List<Versioned<Erasure>> open =
                     erasures.stream().filter(erasure -> !erasure.get().isDone()).toList();
@@ -123,7 +120,7 @@ final class Eraser {
         });
         if (passed.containsAll(due)) {
             List<Versioned<Erasure>> ended = pass.stream()
-                    .filter(erasure -> erasure.get().revision() < oldestUnfolded)
+                    .filter(erasure -> erasure.get().revision() < endBefore)
                     .toList();
             Tasks.forEach(
                     scheduler,
@@ -134,10 +131,10 @@ final class Eraser {
         }
     }
 
-    /** Deletes the earlier forms of segments, as when a store node has brought one back. */
+    /** Deletes the earlier forms of segments, as when a store node has brought one back, and moves nested ones. */
     void dropSuperseded(Map<Long, List<Listed>> segments) {
         segments.forEach((claim, forms) -> {
-            if (forms.size() > 1) {
+            if (forms.size() > 1 || ObjectNames.isNestedForm(forms.getLast().name())) {
                 scheduler
                         .troubles()
                         .attempt("erase purged rows", ObjectNames.segment(claim), () -> erase(claim, (_, _) -> false));
@@ -175,7 +172,8 @@ final class Eraser {
         }
         byte[] erased = content.clone();
         String name = older.getLast().name();
-        if (scheduler.await(scheduler.compute(() -> PackShares.erase(erased, choice)))) {
+        if (scheduler.await(scheduler.compute(() -> PackShares.erase(erased, choice)))
+                || ObjectNames.isNestedForm(name)) {
             name = ObjectNames.nextForm(name);
         } else {
             older.removeLast();

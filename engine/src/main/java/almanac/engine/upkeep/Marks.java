@@ -59,14 +59,14 @@ final class Marks {
      * What all the tables and pins reach.
      *
      * @param pastBases the owners of earlier bases, which keep all their data files
-     * @param tableUploads the uploads that are known to be those of tables that could be read
+     * @param ofOneTable the owners that are known to serve just one of the tables that could be read
      * @param unreadable the snapshots whose reach is unknown, each with the generation of its pointer
      */
     record Live(
             Set<Long> owners,
             Set<Address.Stored> dataFiles,
             Set<Long> pastBases,
-            Set<Long> tableUploads,
+            Set<Long> ofOneTable,
             Map<FileRef, Long> unreadable) {
         boolean keepsDataFile(String name) {
             long owner = ObjectNames.owner(name);
@@ -122,9 +122,9 @@ final class Marks {
         Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
         current.forEach(reach -> add(reach, historyRevision, live));
         if (!unreadable.isEmpty()) {
-            live.owners().stream().filter(Ids::isRandom).forEach(live.tableUploads()::add);
-            live.dataFiles().forEach(file -> live.tableUploads().add(file.owner()));
-            live.tableUploads().addAll(live.pastBases());
+            live.owners().stream().filter(Ids::isRandom).forEach(live.ofOneTable()::add);
+            live.dataFiles().forEach(file -> live.ofOneTable().add(file.owner()));
+            live.ofOneTable().addAll(live.pastBases());
         }
         pinned.forEach(reach -> add(reach, historyRevision, live));
         return live;
@@ -136,6 +136,11 @@ final class Marks {
         reach.past().stream()
                 .filter(base -> base.endRevision() >= historyRevision)
                 .forEach(base -> live.pastBases().addAll(base.owners()));
+    }
+
+    /** Whether the last look could read the table. */
+    boolean hasRead(String table) {
+        return tables.containsKey(table);
     }
 
     /** The size of a table's copy at the last look, or 0. Any thread. */

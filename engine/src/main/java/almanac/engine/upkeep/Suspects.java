@@ -30,10 +30,11 @@ final class Suspects {
             if (++bound.listings <= 2) {
                 bound.owners.addAll(listed);
             }
-            // A claim's id is the revision that opened it. An upload serves one table, though that may also be pinned.
-            bound.owners.removeIf(owner -> Ids.isRandom(owner)
-                    ? generation != Marks.PIN && live.tableUploads().contains(owner)
-                    : owner > generation);
+            // An upload, a fold or a purge serves one table, though that may also be pinned.
+            bound.owners.removeIf(
+                    owner -> generation != Marks.PIN && live.ofOneTable().contains(owner));
+            // A claim's id is the revision that opened it.
+            bound.owners.removeIf(owner -> !Ids.isRandom(owner) && owner > generation);
             suspects.addAll(bound.owners);
         });
         return suspects;

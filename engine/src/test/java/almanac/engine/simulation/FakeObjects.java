@@ -67,10 +67,7 @@ final class FakeObjects {
     /** In its first form that is saved. */
     private String segmentOf(long claim) {
         String first = ObjectNames.segment(claim);
-        return objects.subMap(first, first + "0").keySet().stream()
-                .filter(this::isSaved)
-                .findFirst()
-                .orElse(first);
+        return names(first).stream().filter(this::isSaved).findFirst().orElse(first);
     }
 
     /** Destroys one file. In a pack it leaves zeros, as a short segment would. */

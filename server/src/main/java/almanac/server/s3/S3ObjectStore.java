@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Troubles;
 import almanac.server.identity.StoreMarks;
 import almanac.server.store.ClosableObjectStore;
@@ -72,6 +73,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final Connections bulk;
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
     private final JoinedGets bulkGets = joinedGets(Lane.BULK);
+    private volatile boolean mayHideSegments = true;
     private volatile long fullAtNanos = System.nanoTime() - FULL_FOR_NANOS;
 
     S3ObjectStore(S3Settings settings, Troubles troubles) {
@@ -148,24 +150,57 @@ public final class S3ObjectStore implements ClosableObjectStore {
 
     @Override
     public CompletableFuture<Void> delete(List<String> names) {
-        List<ObjectIdentifier> keys = names.stream()
-                .map(name -> ObjectIdentifier.builder()
-                        .key(root + ObjectRules.checkName(name))
-                        .build())
-                .toList();
+        names.forEach(ObjectRules::checkName);
         return run(Lane.BULK, "", client -> {
-            for (int start = 0; start < keys.size(); start += MAX_KEYS_A_REQUEST) {
-                List<ObjectIdentifier> page = keys.subList(start, Math.min(keys.size(), start + MAX_KEYS_A_REQUEST));
-                // The answer is 200 even when some keys fail.
-                List<S3Error> errors = client.deleteObjects(request -> request.bucket(bucket)
-                                .delete(delete -> delete.objects(page).quiet(true)))
-                        .errors();
-                if (!errors.isEmpty()) {
-                    S3Error error = errors.getFirst();
-                    throw ErrorCode.UNAVAILABLE.because("S3 did not delete " + error.key() + ": " + error.code());
-                }
+            delete(client, names);
+            if (names.stream().anyMatch(ObjectNames::isNestedForm) || mayHideSegments) {
+                mayHideSegments = true;
+                deleteHiddenSegments(client);
+                mayHideSegments = false;
             }
         });
+    }
+
+    private void delete(S3Client client, List<String> names) {
+        List<ObjectIdentifier> keys = names.stream()
+                .map(name -> ObjectIdentifier.builder().key(root + name).build())
+                .toList();
+        for (int start = 0; start < keys.size(); start += MAX_KEYS_A_REQUEST) {
+            List<ObjectIdentifier> page = keys.subList(start, Math.min(keys.size(), start + MAX_KEYS_A_REQUEST));
+            // The answer is 200 even when some keys fail.
+            List<S3Error> errors = client.deleteObjects(request -> request.bucket(bucket)
+                            .delete(delete -> delete.objects(page).quiet(true)))
+                    .errors();
+            if (!errors.isEmpty()) {
+                S3Error error = errors.getFirst();
+                throw ErrorCode.UNAVAILABLE.because("S3 did not delete " + error.key() + ": " + error.code());
+            }
+        }
+    }
+
+    /**
+     * SeaweedFS made a folder of each segment that got a nested form. That keeps the segment's bytes, shows in no listing of
+     * objects, and can be deleted only once it is empty. By then the nested form has been replaced or swept.
+     */
+    private void deleteHiddenSegments(S3Client client) {
+        List<String> hidden = client
+                .listObjectsV2Paginator(list ->
+                        list.bucket(bucket).prefix(root + ObjectNames.SEGMENTS).delimiter("/"))
+                .commonPrefixes()
+                .stream()
+                .map(folder ->
+                        folder.prefix().substring(root.length(), folder.prefix().length() - 1))
+                .filter(ObjectNames::isOurs)
+                .filter(segment ->
+                        client
+                                .listObjectsV2Paginator(
+                                        list -> list.bucket(bucket).prefix(root + segment + "/"))
+                                .contents()
+                                .stream()
+                                .findAny()
+                                .isEmpty())
+                .toList();
+        delete(client, hidden);
     }
 
     /** S3 doesn't say how much room is left, so this is false only for a while after it has refused a put. */

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import almanac.engine.Ids;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Troubles;
 import almanac.server.identity.History;
 import almanac.server.identity.Point;
@@ -20,6 +22,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -127,6 +131,32 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                     .hasMessageContaining("older");
             assertThat(one.mark().read().join().getFirst().seen()).isEqualTo(first.at(120));
             assertThat(beside.mark().read().join().getFirst().seen()).isNull();
+        }
+    }
+
+    @Test
+    void segmentThatItsNestedFormHidGoesWithThatOrLater() {
+        S3Settings settings = S3Settings.of(bucket, KEYS);
+        try (S3ObjectStore nesting = under("nested");
+                S3Client client = settings.client(1, Duration.ofSeconds(30))) {
+            List<String> segments = Stream.of(1, 2, 3).map(ObjectNames::segment).toList();
+            String form = "/" + Ids.text(1);
+            for (String segment : segments) {
+                nesting.put(segment, new byte[] {1}, ObjectStore.Lane.BULK).join();
+                nesting.put(segment + form, new byte[] {0}, ObjectStore.Lane.BULK)
+                        .join();
+            }
+            Predicate<String> isThere = name -> succeeds(
+                    () -> client.getObjectAsBytes(get -> get.bucket("almanac").key("nested/" + name)));
+            client.deleteObjects(request -> request.bucket("almanac")
+                    .delete(delete -> delete.objects(key -> key.key("nested/" + segments.get(0) + form))));
+            assertThat(segments).allMatch(isThere);
+
+            nesting.delete(List.of("pack/any")).join();
+            assertThat(segments).filteredOn(isThere).isEqualTo(segments.subList(1, 3));
+            nesting.delete(List.of(segments.get(1) + form)).join();
+            assertThat(segments).filteredOn(isThere).isEqualTo(segments.subList(2, 3));
+            assertThat(segments.get(2) + form).matches(isThere);
         }
     }
 
