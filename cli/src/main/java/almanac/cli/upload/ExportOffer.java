@@ -106,7 +106,11 @@ final class ExportOffer {
         return answer.isBlank() ? byDefault : answer.strip().matches("(?i)y|yes");
     }
 
-    private OptionalLong versionInName() {
+    /** A pipe has no such name. */
+    private OptionalLong versionInName() throws IOException {
+        if (Double.isNaN(source.sizeBytes())) {
+            return OptionalLong.empty();
+        }
         Matcher name = NAME.matcher(String.valueOf(source.path().getFileName()));
         return name.matches() && name.group(1).equals(table.name().table())
                 ? OptionalLong.of(Long.parseLong(name.group(2)))
