@@ -1,13 +1,16 @@
 package almanac.format;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, for each address, the row of the longest range that holds it. Each round looks up the longest range that the
  * filter still allows, so one that was deleted falls through to the next. A key with a length finds only that range.
  */
-final class RangeLookup {
+public final class RangeLookup {
     private final TableView view;
     private final Keys keys;
 
@@ -26,6 +29,29 @@ final class RangeLookup {
         open = new IpRange[keys.count()];
         lengths = new int[open.length];
         asked = new int[open.length];
+    }
+
+    /** For a reader that has no view: the stored keys that a key would find, in the order in which they are tried. */
+    public static List<byte[]> candidates(String text) {
+        Keys one = Keys.of(List.of(text));
+        IpRange key = IpRange.parse(one.bytes(), 0, one.ends()[0]);
+        if (key == null) {
+            return List.of();
+        }
+        Stream<IpRange> ranges = key.isAddress() ? holding(key) : Stream.of(key);
+        if (key.isAddress() && key.isV4() && wasWrittenAsV6(one, 0)) {
+            ranges = Stream.concat(ranges, holding(IpRange.MAPPED));
+        }
+        return ranges.map(range -> {
+                    Encoder stored = new Encoder();
+                    range.write(stored);
+                    return stored.toBytes();
+                })
+                .toList();
+    }
+
+    private static Stream<IpRange> holding(IpRange address) {
+        return IntStream.rangeClosed(0, address.length()).mapToObj(less -> address.cutTo(address.length() - less));
     }
 
     /** Null if the rows hold more than {@code maxBytes}. */
@@ -84,7 +110,7 @@ final class RangeLookup {
                 continue;
             }
             lengths[index]--;
-            if (key.isAddress() && lengths[index] < 0 && key.isV4() && wasWrittenAsV6(index)) {
+            if (key.isAddress() && lengths[index] < 0 && key.isV4() && wasWrittenAsV6(keys, index)) {
                 open[index] = IpRange.MAPPED;
                 lengths[index] = IpRange.MAPPED.length();
             } else if (!key.isAddress() || lengths[index] < 0) {
@@ -96,7 +122,7 @@ final class RangeLookup {
         return count;
     }
 
-    private boolean wasWrittenAsV6(int index) {
+    private static boolean wasWrittenAsV6(Keys keys, int index) {
         boolean colon = false;
         for (int at = keys.start(index), end = Math.min(at + 5, keys.ends()[index]); at < end; at++) {
             colon |= keys.bytes()[at] == ':';

@@ -39,6 +39,46 @@ class HistoryTest extends ApiContract {
     }
 
     @Test
+    void clearIsListedBeforeThePatchOfItsCommitOnceTheRowsHaveExpired() {
+        http.post(table + "/edits", "{'edits':[{'op':'clear','key':'a'},{'op':'patch','key':'a','row':{'price':'7'}}]}")
+                .ok();
+        http.patch(table + "/rows/a", "{'price':'8'}").ok();
+        for (int upload = 0; upload < 4; upload++) {
+            replace("", PRICES).ok();
+        }
+
+        assertHas(
+                http.get(table + "/changes?after=3&limit=1").ok(),
+                "{'changes':[{'version':4,'op':'clear','key':'a','row':null},{'version':4,'op':'patch','key':'a','row':{'price':'7'}}]}");
+        assertThat(column(http.get(table + "/changes?after=4&limit=1").ok().required("changes"), "op"))
+                .containsExactly("patch");
+    }
+
+    @Test
+    void addressFindsTheLongestRangeOfAnEarlierVersion() {
+        table += "-ranges";
+        replace("match=cidr", "net,site\n10.0.0.0/8,wide\n10.1.0.0/16,narrow\n10.1.2.4,host\n::/0,six\n")
+                .ok();
+        http.post(table + "/edits", "{'edits':[{'op':'delete','key':'10.1.0.0/16'}]}")
+                .ok();
+        String keys =
+                "'keys':['10.1.2.3','10.1.2.4','10.1.0.0/16','10.1.2.0/24','11.0.0.1','::ffff:10.1.2.3','::ffff:11.0.0.1','2001:db8::1','x']";
+        JsonNode served =
+                http.post(table + "/lookup", "{'min_version':2," + keys + "}").ok();
+
+        assertThat(http.post(table + "/history/lookup", "{'version':1," + keys + "}")
+                        .ok()
+                        .required("rows")
+                        .valueStream()
+                        .map(row -> row.path("site").asString("-")))
+                .containsExactly("narrow", "host", "narrow", "-", "-", "narrow", "six", "six", "-");
+        assertThat(http.post(table + "/history/lookup", "{'version':2," + keys + "}")
+                        .ok()
+                        .required("rows"))
+                .isEqualTo(served.required("rows"));
+    }
+
+    @Test
     void allPagesOfRowsAreOfOneVersion() {
         JsonNode first = http.get(table + "/rows?limit=1").ok();
         assertHas(first, "{'version':3,'key':'sku','columns':['sku','name','price']}");

@@ -67,7 +67,7 @@ final class ChangeReader {
                 begin(snapshot);
                 addRows(changes);
             } else {
-                changes.add(new Reads.Change(snapshot.version(), snapshot.commit(), null, null, false));
+                changes.add(new Reads.Change(snapshot.version(), snapshot.commit(), null, null, false, false));
             }
         }
         // They take no memory yet, but the charge tells whether the reply is a light one.
@@ -122,20 +122,19 @@ final class ChangeReader {
                 byte[] cells = entry.getValue().cellsOver(fileRows.rows().get(entry.getKey()));
                 rowBytes += cells == null ? 0 : cells.length;
                 Map<String, String> row = cells == null ? null : new StoredRow(of.schema(), key, cells);
-                changes.add(new Reads.Change(
-                        of.version(),
-                        of.snapshot().commit(),
-                        key,
-                        partial ? patched(of.schema(), entry.getValue()) : row,
-                        partial));
+                changes.add(
+                        partial
+                                ? partial(of, key, entry.getValue())
+                                : new Reads.Change(of.version(), of.snapshot().commit(), key, row, false, false));
             }
             charge.force(rowBytes - before);
             entries = entries.subList(fileRows.count(), entries.size());
         } while (!entries.isEmpty() && rowBytes < PageCost.PAGE_BYTES);
     }
 
-    /** The cells that an entry's last version wrote, or null if that only cleared the key. */
-    private static @Nullable Map<String, String> patched(Schema schema, Value value) {
+    /** With only the cells that an entry's last version wrote, or no row if that only cleared the key. */
+    private static Reads.Change partial(Table of, String key, Value value) {
+        Schema schema = of.schema();
         Entry entry = value.entry(schema.cellCount(), null);
         List<String> names = schema.cellNames();
         Map<String, String> cells = new LinkedHashMap<>();
@@ -144,6 +143,13 @@ final class ChangeReader {
                 cells.put(names.get(cell), new String(entry.cell(cell), UTF_8));
             }
         }
-        return cells.isEmpty() && entry.rowVersion() == entry.version() ? null : cells;
+        boolean clears = entry.rowVersion() == entry.version();
+        return new Reads.Change(
+                of.version(),
+                of.snapshot().commit(),
+                key,
+                clears && cells.isEmpty() ? null : cells,
+                true,
+                clears && !cells.isEmpty());
     }
 }

@@ -1,5 +1,7 @@
 package almanac.engine.history;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
@@ -8,6 +10,8 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
 import almanac.format.Key;
+import almanac.format.KeyKind;
+import almanac.format.RangeLookup;
 import almanac.format.Run;
 import almanac.format.Table;
 import almanac.format.Value;
@@ -15,7 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads some keys' rows from the store, at any version that the history has. */
@@ -32,16 +36,12 @@ final class KeyedRows {
         this.charge = charge;
     }
 
-    /** In the order of the keys, with null for one that has no row of its own. */
+    /** In the order of the keys, with null for one that finds no row. */
     List<@Nullable Map<String, String>> of(List<String> texts) {
-        List<@Nullable Key> keys = new ArrayList<>();
-        for (String text : texts) {
-            byte[] stored = table.schema().storedKey(text);
-            keys.add(stored == null ? null : Key.of(table.hash(), stored));
-        }
+        List<List<Key>> keys = texts.stream().map(this::candidates).toList();
         Map<Key, byte[]> found = new HashMap<>();
         Portions portions = new Portions(node.layers(), charge);
-        for (List<Key> left = keys.stream().filter(Objects::nonNull).distinct().toList(); !left.isEmpty(); ) {
+        for (List<Key> left = keys.stream().flatMap(List::stream).distinct().toList(); !left.isEmpty(); ) {
             List<Key> all = left;
             var some = portions.next(all.size(), (reader, count) -> cellsOf(reader, all.subList(0, count)));
             charge.force(some.rows().values().stream()
@@ -51,11 +51,22 @@ final class KeyedRows {
             left = all.subList(some.count(), all.size());
         }
         List<@Nullable Map<String, String>> rows = new ArrayList<>();
-        for (Key key : keys) {
-            byte[] cells = found.get(key);
-            rows.add(key == null || cells == null ? null : new StoredRow(table.schema(), key.text(), cells));
+        for (List<Key> candidates : keys) {
+            rows.add(candidates.stream()
+                    .filter(found::containsKey)
+                    .findFirst()
+                    .map(key -> new StoredRow(table.schema(), key.text(), requireNonNull(found.get(key))))
+                    .orElse(null));
         }
         return rows;
+    }
+
+    /** The stored keys whose rows a key would find, the best first. */
+    private List<Key> candidates(String text) {
+        Stream<byte[]> stored = table.schema().match() == KeyKind.Match.CIDR
+                ? RangeLookup.candidates(text).stream()
+                : Stream.ofNullable(table.schema().storedKey(text));
+        return stored.map(bytes -> Key.of(table.hash(), bytes)).toList();
     }
 
     private Map<Key, byte[]> cellsOf(LayerReader reader, List<Key> keys) {

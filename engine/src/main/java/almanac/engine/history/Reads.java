@@ -38,13 +38,15 @@ public final class Reads {
      * @param key null unless {@code commit} is an edit
      * @param row null for a deletion
      * @param partial whether the file beneath it has expired, so that a patch has only its cells, and a clear no row
+     * @param followsClear whether it is such a patch, and its commit first ended the key's edits
      */
     public record Change(
             long version,
             Commit commit,
             @Nullable String key,
             @Nullable Map<String, String> row,
-            boolean partial) {}
+            boolean partial,
+            boolean followsClear) {}
 
     /**
      * @param row the table's, or null if it has none
@@ -195,7 +197,7 @@ public final class Reads {
         return History.unlessExpired(node, name, () -> new HeldEdits(node, name, table, false, charge).marks(keys));
     }
 
-    /** For each key its own row at that version, or null. */
+    /** For each key the row that a lookup at that version would find, or null. */
     public List<@Nullable Map<String, String>> rowsAt(TableName name, long version, List<String> keys, Charge charge) {
         return atVersion(name, version, table -> new KeyedRows(node, name, table, charge).of(keys));
     }

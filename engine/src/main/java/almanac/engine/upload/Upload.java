@@ -209,6 +209,15 @@ public record Upload(
         if (merged != null && current.exists() && !current.schema().equals(replacement.schema())) {
             throw conflict(current, "The table was made while the file arrived. Send the file again.");
         }
+        if (!isRestore()
+                && !options.asEdits()
+                && !options.dryRun()
+                && current.exists()
+                && current.base().version() > base
+                && !tableSchemaFor(current, replacement.schema().columns()).equals(replacement.schema())) {
+            // Its rows were read into the file's own columns. The next try reads them into the table's.
+            throw ErrorCode.UNAVAILABLE.because("The table was made while the file arrived. Try again.");
+        }
         FileGuards.checkExpected(
                 options.ruleOptions().expectRows(),
                 merged != null ? merged.keys() : replacement.file().rows());

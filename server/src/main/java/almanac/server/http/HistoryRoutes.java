@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits, changes, pages of rows and exports. They read the store, so a builder answers and copies are spared. */
@@ -87,7 +88,7 @@ final class HistoryRoutes {
     private static SlicedReply.Items itemsOf(Reads.Changes part) {
         Supplier<Reads.Changes> rest = part.rest();
         return new SlicedReply.Items(
-                part.changes().stream().map(HistoryRoutes::change).iterator(),
+                part.changes().stream().flatMap(HistoryRoutes::changeItems).iterator(),
                 rest == null ? null : () -> itemsOf(rest.get()));
     }
 
@@ -195,6 +196,14 @@ final class HistoryRoutes {
         UploadReplies.putChanges(commit.fileChanges(), item);
         item.put("upload", upload(commit));
         return item;
+    }
+
+    private static Stream<Map<String, Object>> changeItems(Reads.Change change) {
+        return change.followsClear()
+                ? Stream.of(
+                        fields("version", change.version(), "op", "clear", "key", change.key(), "row", null),
+                        change(change))
+                : Stream.of(change(change));
     }
 
     private static Map<String, Object> change(Reads.Change change) {
