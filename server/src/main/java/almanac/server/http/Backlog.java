@@ -1,9 +1,11 @@
 package almanac.server.http;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * reply, which would only add to it, so a connection that finds no room is closed. State is the loop's.
  */
 final class Backlog extends ChannelDuplexHandler {
+    /** About what a chunk or a frame of a body holds beside its bytes. */
+    static final int CHUNK_BYTES = 192;
+
     private static final AttributeKey<Backlog> KEY = AttributeKey.valueOf(Backlog.class, "backlog");
 
     /** Those that have shown no token share this. Their requests' checks have a share of their own. */
@@ -47,6 +52,7 @@ final class Backlog extends ChannelDuplexHandler {
     private Charge charge;
     private long heldBytes;
     private long unsentBytes;
+    private long unreadFrames;
     private boolean awaitsCheck;
     private boolean ofNode;
     private volatile boolean stranger = true;
@@ -121,7 +127,14 @@ final class Backlog extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        int received = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+        long unreadBefore = unreadBytes();
         context.fireChannelRead(message);
+        long kept = unreadBytes() - unreadBefore;
+        if (kept > 0) {
+            // What else came may all be the heads of frames, which have at least a byte each.
+            unreadFrames += Math.clamp((received - kept) / FRAME_HEADER_LENGTH, 0, kept);
+        }
         settle();
     }
 
@@ -148,15 +161,22 @@ final class Backlog extends ChannelDuplexHandler {
         return http2;
     }
 
+    /** Of HTTP/2 bodies, such as one that is paused while its token is checked. */
+    private long unreadBytes() {
+        Http2Connection connection = http2();
+        return connection == null
+                ? 0
+                : connection.local().flowController().unconsumedBytes(connection.connectionStream());
+    }
+
     private void settle() {
         if (ofNode) {
             return;
         }
-        Http2Connection connection = http2();
-        long unreadBytes = connection == null
-                ? 0
-                : connection.local().flowController().unconsumedBytes(connection.connectionStream());
-        long bytes = (heldBytes + unsentBytes + unreadBytes) / STEP_BYTES * STEP_BYTES;
+        long unreadBytes = unreadBytes();
+        // A tenant's body flows while it is counted, so its frames would only add up.
+        unreadFrames = stranger && unreadBytes > 0 ? unreadFrames : 0;
+        long bytes = (heldBytes + unsentBytes + unreadBytes + CHUNK_BYTES * unreadFrames) / STEP_BYTES * STEP_BYTES;
         long more = bytes - charge.bytes();
         if (more < 0) {
             charge.giveBack(-more);

@@ -38,14 +38,14 @@ import java.util.concurrent.TimeUnit;
  * its reply. One that waits for the node stays open. It also tells the {@link Backlog} of pipelined requests.
  */
 final class Http1Guard extends ChannelDuplexHandler {
-    /** About what a chunk of a body holds beside its bytes. */
-    private static final int CHUNK_BYTES = 128;
-
     private final ScheduledFuture<?> idleCheck;
     private final Backlog backlog;
 
     /** The sizes of the requests that wait behind the one in hand. Vert.x decodes all that one read brings. */
     private final Deque<Long> waitingBytes = new ArrayDeque<>(0);
+
+    /** Those of the body in hand, which is paused while its token is checked. One read may bring tens of thousands. */
+    private long chunksInCheck;
 
     private int unanswered;
     private boolean inBody;
@@ -153,10 +153,20 @@ final class Http1Guard extends ChannelDuplexHandler {
             }
         }
         if (message instanceof HttpContent chunk && !waitingBytes.isEmpty()) {
-            holdForLast(CHUNK_BYTES + chunk.content().readableBytes());
+            holdForLast(Backlog.CHUNK_BYTES + chunk.content().readableBytes());
+        } else if (message instanceof HttpContent && unanswered > 0 && backlog.isStranger()) {
+            chunksInCheck++;
+            backlog.hold(Backlog.CHUNK_BYTES);
+        } else if (!backlog.isStranger()) {
+            releaseChunks();
         }
         inBody = !(message instanceof LastHttpContent);
         context.fireChannelRead(message);
+    }
+
+    private void releaseChunks() {
+        backlog.hold(-chunksInCheck * Backlog.CHUNK_BYTES);
+        chunksInCheck = 0;
     }
 
     private void holdForLast(long bytes) {
@@ -170,6 +180,7 @@ final class Http1Guard extends ChannelDuplexHandler {
                 message instanceof HttpResponse response && response.status().code() < 200;
         if (message instanceof LastHttpContent && !interim) {
             unanswered--;
+            releaseChunks();
             backlog.hold(waitingBytes.isEmpty() ? 0 : -waitingBytes.remove());
         }
         used = true;
