@@ -30,7 +30,9 @@ final class Drain {
         if (request.isEnded()) {
             return;
         }
-        if (request.version() != HttpVersion.HTTP_2 && hasBody(request)) {
+        if (request.version() != HttpVersion.HTTP_2
+                && hasBody(request)
+                && !request.response().closed()) {
             new Drain(request, hasToken ? MAX_PERIODS : 1).start(exchange);
         } else {
             request.handler(null).endHandler(null);

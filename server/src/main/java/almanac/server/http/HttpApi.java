@@ -201,9 +201,14 @@ public final class HttpApi {
         Charge checking = engine.budget()
                 .charge(Budget.STRANGERS, Drain.hasBody(exchange.request) ? PAUSED_BYTES : Exchange.REQUEST_BYTES);
         exchange.request.pause();
-        return capacity.run(() -> engine.tokens().authenticate(token))
+        // Once its client is gone, what a paused request has read is charged to nobody, so the check must not keep it.
+        CompletableFuture<Grant> checked = new CompletableFuture<>();
+        exchange.request.response().closeHandler(_ -> checked.completeExceptionally(StreamedBody.cut()));
+        capacity.run(() -> engine.tokens().authenticate(token))
                 .whenComplete((_, _) -> checking.close())
-                .thenComposeAsync(grant -> admit(exchange, entry, grant), exchange::onLoop);
+                .thenApply(checked::complete)
+                .exceptionally(checked::completeExceptionally);
+        return checked.thenComposeAsync(grant -> admit(exchange, entry, grant), exchange::onLoop);
     }
 
     /** Never refused for lack of room, so that health checks pass under any load. */
