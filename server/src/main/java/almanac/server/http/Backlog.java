@@ -40,6 +40,9 @@ final class Backlog extends ChannelDuplexHandler {
     /** It is charged in steps of this much, so that a connection with a request or two never is. */
     private static final int STEP_BYTES = 16 << 10;
 
+    /** A stranger's bytes are decoded this many at a time, since they may grow to thirty times their size. */
+    private static final int SLICE_BYTES = 2 << 10;
+
     private static final int PART_OF_BUDGET_FOR_A_STRANGER = 4;
     private static final int HEAD_BYTES = 1 << 10;
     private static final int HEADER_BYTES = 64;
@@ -64,7 +67,6 @@ final class Backlog extends ChannelDuplexHandler {
         charge = budget.open(STRANGERS);
         channel.attr(KEY).set(this);
         channel.pipeline().addFirst(this);
-        channel.closeFuture().addListener(_ -> charge.close());
     }
 
     static Backlog of(HttpServerRequest request) {
@@ -105,12 +107,11 @@ final class Backlog extends ChannelDuplexHandler {
         if (stranger && channel.isOpen()) {
             stranger = false;
             ofNode = true;
-            charge.close();
             channel.pipeline().remove(this);
         }
     }
 
-    /** A negative amount gives back. The charge follows at the end of the read, or with the next flush. */
+    /** A negative amount gives back. The charge follows after each read and each flush. */
     void hold(long bytes) {
         heldBytes += bytes;
     }
@@ -127,9 +128,27 @@ final class Backlog extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        int received = message instanceof ByteBuf bytes ? bytes.readableBytes() : 0;
+        ByteBuf bytes = (ByteBuf) message;
+        while (stranger && channel.isOpen() && bytes.readableBytes() > SLICE_BYTES) {
+            pass(context, bytes.readRetainedSlice(SLICE_BYTES));
+        }
+        if (channel.isOpen()) {
+            pass(context, bytes);
+        } else {
+            bytes.release();
+        }
+    }
+
+    /** Only now is its memory free. A loop reads from all its other connections between a close and this. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        charge.close();
+    }
+
+    private void pass(ChannelHandlerContext context, ByteBuf bytes) {
+        int received = bytes.readableBytes();
         long unreadBefore = unreadBytes();
-        context.fireChannelRead(message);
+        context.fireChannelRead(bytes);
         long kept = unreadBytes() - unreadBefore;
         if (kept > 0) {
             // What else came may all be the heads of frames, which have at least a byte each.
@@ -169,7 +188,8 @@ final class Backlog extends ChannelDuplexHandler {
                 : connection.local().flowController().unconsumedBytes(connection.connectionStream());
     }
 
-    private void settle() {
+    /** Brings the charge up to date, or closes the connection. */
+    void settle() {
         if (ofNode) {
             return;
         }

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
@@ -144,6 +145,11 @@ final class Http1Guard extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (!context.channel().isOpen()) {
+            // The rest of a read for which the backlog had no room.
+            ReferenceCountUtil.release(message);
+            return;
+        }
         used = true;
         if (message instanceof HttpRequest request) {
             request.headers().remove(HttpHeaderNames.UPGRADE);
@@ -172,6 +178,7 @@ final class Http1Guard extends ChannelDuplexHandler {
     private void holdForLast(long bytes) {
         waitingBytes.add(waitingBytes.removeLast() + bytes);
         backlog.hold(bytes);
+        backlog.settle();
     }
 
     @Override
