@@ -20,7 +20,14 @@ Each request for a static file read its own copy. Only admitted requests were ch
 There is one copy of each static file. `Backlog` charges all the rest to the connection, and closes one that finds no room, since a refusal would only add to it. Connections without a token have one share between them, and count as idle, so the oldest go first. Each tenant's have another, beside the tenant's own.
 Charging every request without a token was dropped: a flood would then fail the health checks.
 
-An HTTP/2 body is charged by its bytes. One that comes in frames of a few bytes holds more than that while it is paused, which was not tried.
+The first version passed both scripts, and still let a node of 256 MB be ended while the pointer service was paused, so that tokens took seconds to check:
+
+| Load | Why | Now |
+|---|---|---|
+| A body in frames or chunks of one byte | Each holds over a hundred bytes | They are counted |
+| 150 pipelines that came at once | A loop decodes all its ready connections before it frees those that it has closed | A stranger's bytes are decoded 2 KiB at a time, and the charge lasts until the connection is freed |
+
+A token's check also lets go of a request whose client has left. With a valid token, requests that were pipelined behind a long poll stay uncharged from their connection's close until that poll ends. That was read, and not tried.
 
 ## Cost
 
@@ -29,3 +36,4 @@ During such a flood, a client without a token that pipelines, or reads the web p
 ## Tests
 
 `BacklogTest`. The test with unread replies ended the node before the fix. The other three were run only after it: streams that never end, the charge for a pipeline, and a deep pipeline that is read.
+The loads in the table were shown, before and after, only by a throwaway script.

@@ -382,7 +382,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void flush() {
         boolean needsFlush = replies.sendStaged();
         watchForDeepPipeline();
-        // Netty takes a read after the end of the input for the end of the connection.
+        // Turning it on again after the end of the input would close the connection.
         setReading(!inputEnded
                 && (ending || readsOn || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
         boolean over = ending && replies.isEmpty() && putOff.isEmpty();
