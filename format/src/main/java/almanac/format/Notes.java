@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * stored, and copies never need it. One of these is used again for key after key.
  *
  * <pre>
- * what is known of a deletion, or 0; the entry's version; then for each note its place and flags, its age, the time of
- *     its agreement, and the value from before
+ * the head: its flags, and what is known of a deletion; the entry's version; the {@link Fingerprints} of an erased row;
+ *     then for each note its place and flags, its age, the time of its agreement, and the value from before
  * </pre>
  */
 public final class Notes {
@@ -23,6 +23,13 @@ public final class Notes {
     private static final int AGREED = 2;
     private static final int HAS_BEFORE = 4;
     private static final int BEFORE_HAS_ROW = 8;
+
+    /** Without {@code HAS_BEFORE}, the row's flag says that a fingerprint follows in place of the value. */
+    private static final int BEFORE_IS_ERASED = BEFORE_HAS_ROW;
+
+    private static final int DELETION_BITS = 7;
+    private static final int FORMAT_2 = 8;
+    private static final int HAS_ERASED_ROW = 16;
 
     /** Of one place. It counts only while the place keeps that version. */
     static final class Note {
@@ -41,23 +48,51 @@ public final class Notes {
         /** {@code ABSENT} if that file lacked the row. */
         long beforeSpan;
 
-        void set(long itsVersion, boolean isClash, long agreed, byte @Nullable [] array, long span) {
+        /** Whether it holds only the value's fingerprint. */
+        boolean beforeIsErased;
+
+        void set(long itsVersion, boolean isClash, long agreed, Note compared) {
             version = itsVersion;
             clash = isClash;
             agreedMillis = agreed;
+            setBefore(compared.before, compared.beforeSpan, compared.beforeIsErased);
+        }
+
+        void setBefore(byte @Nullable [] array, long span, boolean isErased) {
             before = array;
             beforeSpan = span;
+            beforeIsErased = isErased;
         }
 
         void setBlank(long itsVersion) {
-            set(itsVersion, false, NO_AGREEMENT, null, 0);
+            version = itsVersion;
+            clash = false;
+            agreedMillis = NO_AGREEMENT;
+            setBefore(null, 0, false);
+        }
+
+        /** An empty value has nothing to erase. */
+        void eraseBefore() {
+            if (before != null && !beforeIsErased && KeyedFile.length(beforeSpan) > 0) {
+                byte[] print = Fingerprints.of(before, beforeSpan);
+                setBefore(print, KeyedFile.span(0, print.length), true);
+            }
+        }
+
+        /** Whether that is the value from before. */
+        boolean wasBefore(byte[] array, long span) {
+            return before != null
+                    && (beforeIsErased
+                            ? Fingerprints.match(before, beforeSpan, array, span)
+                            : Places.same(before, beforeSpan, array, span));
         }
 
         /** The place has the value at that span, and the last file has it too if {@code agrees}. */
         Note presume(Presumptions presumed, int place, long itsVersion, boolean agrees, byte[] array, long span) {
-            long agreed = agrees && span != KeyedFile.ABSENT ? presumed.agreedMillis(itsVersion) : NO_AGREEMENT;
-            boolean isClash = !agrees && itsVersion <= presumed.clashesThrough(place);
-            set(itsVersion, isClash, agreed, agreed == NO_AGREEMENT ? null : array, span);
+            version = itsVersion;
+            agreedMillis = agrees && span != KeyedFile.ABSENT ? presumed.agreedMillis(itsVersion) : NO_AGREEMENT;
+            clash = !agrees && itsVersion <= presumed.clashesThrough(place);
+            setBefore(agrees() ? array : null, span, false);
             return this;
         }
 
@@ -69,12 +104,12 @@ public final class Notes {
             return !clash && !agrees() && before == null;
         }
 
+        /** The other is presumed, which no fingerprint is. */
         boolean isLike(Note other) {
             return clash == other.clash
                     && agreedMillis == other.agreedMillis
-                    && (before == null || other.before == null
-                            ? before == null && other.before == null
-                            : Places.same(before, beforeSpan, other.before, other.beforeSpan));
+                    && !beforeIsErased
+                    && (other.before == null ? before == null : wasBefore(other.before, other.beforeSpan));
         }
     }
 
@@ -91,6 +126,12 @@ public final class Notes {
 
     /** Whether the last file lacked the key when that deletion was saved. */
     boolean keyWasAbsent;
+
+    /**
+     * The fingerprints of the row that a purge took out of the last file, if one did. They stand in for it, whatever is
+     * edited, until an upload meets the key.
+     */
+    final ValueAt erasedRow = new ValueAt();
 
     Notes(int cellCount) {
         notes = new Note[cellCount - ROW];
@@ -120,9 +161,9 @@ public final class Notes {
                 .anyMatch(note -> note.clash);
     }
 
-    /** Whether an upload has had the key against a deletion, or has agreed with that. */
-    public static boolean areOfDeletion(Value stored) {
-        return stored.bytes()[0] != 0;
+    /** Whether a purge took the key's row out of the last file. */
+    public static boolean areOfErasedRow(Value stored, int cellCount) {
+        return new Notes(cellCount).read(ValueAt.of(stored)).erasedRow.isRow();
     }
 
     /** Such notes are written only to hide earlier ones. */
@@ -140,26 +181,47 @@ public final class Notes {
         }
         hasNotes = stored.exists();
         deletedAt = 0;
+        erasedRow.moveTo(null, NONE.bytes, 0, 0);
         if (!hasNotes) {
             return this;
         }
         Decoder in = new Decoder(stored.bytes, stored.from);
-        int deleted = in.count() - 1;
+        int head = in.count();
+        int deleted = (head & DELETION_BITS) - 1;
         long newest = in.number();
         if (deleted >= 0) {
             deletedAt = newest;
             uploadsWithKey = deleted >> 1;
             keyWasAbsent = (deleted & 1) != 0;
         }
+        if ((head & HAS_ERASED_ROW) != 0) {
+            long row = in.span();
+            erasedRow.moveTo(
+                    Layer.Kind.BASE, stored.bytes, KeyedFile.start(row), KeyedFile.start(row) + KeyedFile.length(row));
+        }
         while (in.position() < stored.to) {
             int flags = in.count();
-            long version = newest - in.number();
-            long agreedMillis = (flags & AGREED) != 0 ? in.number() : NO_AGREEMENT;
+            Note note = notes[flags >> 4];
+            note.version = newest - in.number();
+            note.clash = (flags & CLASH) != 0;
+            note.agreedMillis = (flags & AGREED) != 0 ? in.number() : NO_AGREEMENT;
+            int before = flags & (HAS_BEFORE | BEFORE_HAS_ROW);
             long span = (flags & BEFORE_HAS_ROW) != 0 ? in.span() : KeyedFile.ABSENT;
-            byte[] before = (flags & HAS_BEFORE) != 0 ? stored.bytes : null;
-            notes[flags >> 4].set(version, (flags & CLASH) != 0, agreedMillis, before, span);
+            note.setBefore(before == 0 ? null : stored.bytes, span, before == BEFORE_IS_ERASED);
+        }
+        if ((head & FORMAT_2) == 0) {
+            inferErasedRow();
         }
         return this;
+    }
+
+    /** In format 1, a purge noted only that the deleted row had been there. */
+    private void inferErasedRow() {
+        Note row = of(ROW, deletedAt);
+        if (row != null && !row.agrees() && row.wasBefore(NONE.bytes, KeyedFile.span(0, 0))) {
+            byte[] unknown = Fingerprints.ofUnknownRow(notes.length + ROW);
+            erasedRow.moveTo(Layer.Kind.BASE, unknown, 0, unknown.length);
+        }
     }
 
     /** Null if none is stored for that version of the place. */
@@ -179,20 +241,30 @@ public final class Notes {
             newest = entryVersion;
         }
 
-        /** Before any note. */
+        /** Before all else. */
         void addDeletion(int uploadsWithKey, boolean keyWasAbsent) {
-            out.number(1 + 2 * uploadsWithKey + (keyWasAbsent ? 1 : 0)).number(newest);
+            addToHead(1 + 2 * uploadsWithKey + (keyWasAbsent ? 1 : 0));
+        }
+
+        /** Before any note. */
+        void addErasedRow(byte[] fingerprints) {
+            addToHead(HAS_ERASED_ROW);
+            out.bytes(fingerprints);
+        }
+
+        private void addToHead(int bits) {
+            if (isEmpty()) {
+                out.number(FORMAT_2).number(newest);
+            }
+            out.array()[0] |= (byte) bits;
         }
 
         void add(int place, Note note) {
-            if (out.size() == 0) {
-                out.number(0).number(newest);
-            }
+            addToHead(0);
             byte[] before = note.before;
             boolean hasRow = note.beforeSpan != KeyedFile.ABSENT;
-            int flags = (note.clash ? CLASH : 0)
-                    | (note.agrees() ? AGREED : 0)
-                    | (before == null ? 0 : hasRow ? HAS_BEFORE | BEFORE_HAS_ROW : HAS_BEFORE);
+            int ofBefore = note.beforeIsErased ? BEFORE_IS_ERASED : HAS_BEFORE | (hasRow ? BEFORE_HAS_ROW : 0);
+            int flags = (note.clash ? CLASH : 0) | (note.agrees() ? AGREED : 0) | (before == null ? 0 : ofBefore);
             out.number((place - ROW) << 4 | flags).number(newest - note.version);
             if (note.agrees()) {
                 out.number(note.agreedMillis);

@@ -1,42 +1,45 @@
 package almanac.format;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** What a purge leaves of a deleted key's {@link Notes}: no value of its row, but all that the next upload decides by. */
+/** What a purge leaves of a key's {@link Notes}: no value of any file, but all that a later file is judged by. */
 public final class PurgedNotes {
     private PurgedNotes() {}
 
     /**
-     * The row leaves the last file. So the notes now say that it was there, or a file that still has it would clash.
-     *
+     * @param erasedRow the {@link #fingerprints} of the key's row, if this purge takes it out of the last file
      * @return null if there is nothing to note
      */
-    public static @Nullable Value ofDeletion(
-            Value deletion, @Nullable Value stored, int cellCount, boolean fileHasRow) {
-        Entry entry = deletion.entry(cellCount, null);
-        Notes known = new Notes(cellCount).read(ValueAt.of(stored));
-        boolean repeats = known.deletedAt > 0 && known.deletedAt >= entry.rowVersion();
-        if (!fileHasRow && !repeats) {
+    public static @Nullable Value of(
+            Value storedEntry, @Nullable Value stored, int cellCount, byte @Nullable [] erasedRow) {
+        if (stored == null && erasedRow == null) {
             return null;
         }
+        Entry entry = storedEntry.entry(cellCount, null);
+        Notes known = new Notes(cellCount).read(ValueAt.of(stored));
+        boolean notesDeletion = entry.presence() == Entry.Presence.ABSENT && known.deletedAt >= entry.rowVersion();
         Notes.Writer out = new Notes.Writer();
-        out.begin(entry.version());
-        out.addDeletion(
-                repeats ? known.uploadsWithKey : 0,
-                known.deletedAt == entry.version() ? known.keyWasAbsent : !fileHasRow);
-        Notes.Note note = known.of(Notes.ROW, entry.version());
-        if (note == null) {
-            note = new Notes.Note();
-            note.setBlank(entry.version());
+        out.begin(notesDeletion ? known.deletedAt : entry.version());
+        if (notesDeletion) {
+            out.addDeletion(known.uploadsWithKey, known.keyWasAbsent);
         }
-        if (fileHasRow && note.before == null) {
-            note.set(note.version, note.clash, note.agreedMillis, new byte[0], KeyedFile.span(0, 0));
+        if (erasedRow != null) {
+            out.addErasedRow(erasedRow);
+        } else if (known.erasedRow.isRow()) {
+            out.addErasedRow(known.erasedRow.toValue().bytes());
         }
-        if (!note.isBlank()) {
-            out.add(Notes.ROW, note);
+        for (int place = Notes.ROW; place < cellCount; place++) {
+            Notes.Note note = known.of(place, place == Notes.ROW ? entry.rowEditedAt() : entry.cellVersions()[place]);
+            if (note != null) {
+                note.eraseBefore();
+                out.add(place, note);
+            }
         }
-        ValueAt written = out.written();
-        return new Value(Layer.Kind.INSERTS, Arrays.copyOfRange(written.bytes, written.from, written.to));
+        return out.isEmpty() ? null : out.written().toValue();
+    }
+
+    /** Of the cells of a stored row. */
+    public static byte[] fingerprints(byte[] row, int cellCount) {
+        return Fingerprints.ofRow(row, cellCount);
     }
 }

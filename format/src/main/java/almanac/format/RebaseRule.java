@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How an upload and the edits of one key meet, place by place. docs/promises.md has the rule in words. Below, {@code now}
- * is the key's entry, {@code old} its row in the previous file and {@code fresh} its row in the uploaded one.
+ * is the key's entry, {@code old} its row in the previous file and {@code fresh} its row in the uploaded one. Where a
+ * purge has taken the row out of the previous file, its fingerprints in the notes are compared in its place.
  *
  * <p>One thread has it {@link #meet} key after key, and asks for the results in between. It reads all values where they
  * are stored, and allocates nothing for an entry that stays as it is.
@@ -37,6 +38,11 @@ public final class RebaseRule {
     private final long[] freshCells;
     private final Notes known;
     private final Note presumed = new Note();
+
+    /** Has the previous file's value of a place as its value from before. */
+    private final Note inOld = new Note();
+
+    private boolean isOldErased;
 
     /** By the upload's places, from the row's on: the note that each is left with, and whether the file agrees. */
     private final Note[] notes;
@@ -87,6 +93,10 @@ public final class RebaseRule {
         entry.moveTo(stored);
         EntryBytes.read(stored, old, now);
         known.read(storedNotes);
+        isOldErased = !old.isRow() && known.erasedRow.isRow();
+        if (isOldErased) {
+            Places.readCells(known.erasedRow.bytes, known.erasedRow.from, oldCells);
+        }
         meetEachPlace();
         if (!fresh.isRow() && clashed && terms.onClash() == Terms.OnClash.FILE) {
             endEarlierPlaces();
@@ -196,22 +206,22 @@ public final class RebaseRule {
     }
 
     private Verdict meet(int source, int place, long version, long edit, boolean maySettle) {
-        long inOld = valueIn(old, oldCells, source);
+        ValueAt previous = isOldErased ? known.erasedRow : old;
+        inOld.setBefore(previous.bytes, valueIn(previous, oldCells, source), isOldErased && source != Notes.ROW);
         long file = valueIn(fresh, freshCells, place);
         boolean agrees = Places.same(fresh.bytes, file, now.bytes, edit);
         Note note = known.of(source, version);
         if (note == null) {
-            boolean agreed = Places.same(old.bytes, inOld, now.bytes, edit);
+            boolean agreed = inOld.wasBefore(now.bytes, edit);
             note = presumed.presume(presumedBefore, source, version, agreed, now.bytes, edit);
         }
-        byte[] before = note.before != null ? note.before : old.bytes;
-        long beforeSpan = note.before != null ? note.beforeSpan : inOld;
+        Note compared = note.before != null ? note : inOld;
         Note next = notes[place - Notes.ROW];
         next.setBlank(version);
         agreeing[place - Notes.ROW] = agrees;
         if (version > terms.base()) {
             if (agrees && terms.earlier() != Terms.Earlier.GIVE_WAY) {
-                next.set(version, false, terms.nowMillis(), before, beforeSpan);
+                next.set(version, false, terms.nowMillis(), compared);
             }
             return Verdict.STAYS;
         }
@@ -219,8 +229,8 @@ public final class RebaseRule {
             if (!agrees || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED) {
                 return Verdict.ENDS;
             }
-            if (!note.isBlank() || !Places.same(before, beforeSpan, fresh.bytes, file)) {
-                next.set(version, note.clash, note.agreedMillis, before, beforeSpan);
+            if (!note.isBlank() || !compared.wasBefore(fresh.bytes, file)) {
+                next.set(version, note.clash, note.agreedMillis, compared);
             }
             return Verdict.STAYS;
         }
@@ -232,10 +242,10 @@ public final class RebaseRule {
                 }
                 holdsUntilMillis = Math.min(holdsUntilMillis, agreedMillis + terms.settleMillis());
             }
-            next.set(version, false, agreedMillis, before, beforeSpan);
+            next.set(version, false, agreedMillis, compared);
             return Verdict.STAYS;
         }
-        boolean asBefore = Places.same(fresh.bytes, file, before, beforeSpan);
+        boolean asBefore = compared.wasBefore(fresh.bytes, file);
         if (note.agrees() && !asBefore && maySettle) {
             return Verdict.SETTLES;
         }
@@ -247,11 +257,11 @@ public final class RebaseRule {
         return terms.onClash() == Terms.OnClash.FILE ? Verdict.ENDS : Verdict.STAYS;
     }
 
-    /** A deletion of a key that no file has had since has no notes. That is what lets compaction forget it. */
+    /** A deletion of a key that no file has had since has no notes. */
     private Verdict meetDeletion() {
         boolean repeats = known.deletedAt >= now.rowVersion;
         uploadsWithKey = repeats ? known.uploadsWithKey : 0;
-        keyWasAbsent = known.deletedAt == now.version ? known.keyWasAbsent : !old.isRow();
+        keyWasAbsent = known.deletedAt == now.version ? known.keyWasAbsent : !old.isRow() && !isOldErased;
         if (keyWasAbsent && !fresh.isRow() && !repeats) {
             notes[0].setBlank(now.version);
             agreeing[0] = true;

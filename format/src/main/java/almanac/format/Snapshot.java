@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * oldest first. Transitions are pure; the files that they bring in may still be inline.
  *
  * @param base the file that holds the {@link Base}
- * @param purgedThrough deletions up to this version may have been forgotten
+ * @param purgedThrough the entries of keys that were cleared up to this version may be gone
  * @param links ways back into the history, newest first
  */
 public record Snapshot(

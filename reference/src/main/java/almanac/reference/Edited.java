@@ -51,6 +51,16 @@ public record Edited(
         return new Edited(fileRow, Map.of(), Deletion.NONE, version, version);
     }
 
+    /** As if the edits after a version had been made over that row of the file, and no upload had met them yet. */
+    public Edited madeOver(@Nullable Map<String, String> fileRow, long after) {
+        Map<String, Place> held = new TreeMap<>(places);
+        held.replaceAll((name, place) -> place.version() > after
+                ? Place.written(place.value(), place.version(), Place.valueIn(fileRow, name))
+                : place);
+        Deletion saved = isDeletion() && editedAt > after ? deletion.saved(fileRow == null) : deletion;
+        return new Edited(row, held, saved, editedAt, replacedAt);
+    }
+
     public boolean isHeld() {
         return !places.isEmpty();
     }
@@ -61,11 +71,6 @@ public record Edited(
 
     public boolean clashes() {
         return places.values().stream().anyMatch(Place::clashes);
-    }
-
-    /** Whether it is a deletion that may be gone once its version is older than the history. */
-    public boolean isForgettable() {
-        return isDeletion() && deletion.spent() && !deletion.isPermanent();
     }
 
     /** The columns whose cells are held. */

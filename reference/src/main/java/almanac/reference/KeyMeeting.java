@@ -102,11 +102,8 @@ final class KeyMeeting {
     }
 
     private void meet(String name, Place place, Upload upload) {
-        if (place.settles(inFile(name), upload.nowMillis(), upload.settleMillis())) {
-            if (!deletion.isPermanent() && !deletion.ofNothing()) {
-                return;
-            }
-            deletion = deletion.outlived();
+        if (place.settles(inFile(name), upload.nowMillis(), upload.settleMillis()) && deletion.maySettle()) {
+            return;
         }
         Place met = place.meet(inFile(name), upload.nowMillis());
         held.put(name, met);

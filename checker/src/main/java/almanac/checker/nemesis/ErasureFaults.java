@@ -5,16 +5,25 @@ import almanac.checker.workload.Erasures;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Kills or freezes nodes while a table is purged or a tenant is deleted. */
 record ErasureFaults(Scene scene) {
+    private static final int LONGEST_FREEZE_SECONDS = 40;
+
     void purge() throws IOException, InterruptedException {
         try (Erasures erasures = open()) {
             erasures.fill();
             CompletableFuture<Void> purged = start(erasures::purge);
             CompletableFuture<Void> edited = start(() -> erasures.editWhile(() -> !purged.isDone()));
-            disturb(Kind.PURGE, scene.pick(List.of(30, 200, 1000)));
-            CompletableFuture.allOf(purged, edited).join();
+            if (scene.random().nextInt(3) == 0) {
+                leaveCopyBehind(purged);
+            } else {
+                disturb(Kind.PURGE, scene.pick(List.of(30, 200, 1000)));
+            }
+            purged.join();
+            erasures.mergeErased();
+            edited.join();
             erasures.checkPurged();
         }
     }
@@ -34,6 +43,22 @@ record ErasureFaults(Scene scene) {
         try (Erasures erasures = open()) {
             erasures.awaitErased();
         }
+    }
+
+    /** Freezes a serving node until the purge has its reply, so that its copy still has the erased rows then. */
+    private void leaveCopyBehind(CompletableFuture<Void> purged) throws IOException, InterruptedException {
+        Node node = scene.oneOf("serve");
+        long start = scene.nowMicros();
+        System.out.println("  During all of " + Kind.PURGE.label() + ":");
+        scene.local().signal(node, "STOP");
+        try {
+            purged.thenApply(_ -> true)
+                    .completeOnTimeout(false, LONGEST_FREEZE_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        } finally {
+            scene.local().signal(node, "CONT");
+        }
+        scene.note(Kind.LONG_PAUSE.label(), List.of(node), start);
     }
 
     private void disturb(Kind kind, int mostMillis) throws IOException, InterruptedException {

@@ -28,14 +28,14 @@ record HeldEdits(History history) {
             report.check(
                     Promise.HELD_EDITS,
                     LongStream.rangeClosed(first, last)
-                            .anyMatch(version -> differences(read, version, onlyClashes, listed)
-                                    .isEmpty()),
+                            .anyMatch(version ->
+                                    differences(version, onlyClashes, listed).isEmpty()),
                     () -> "Versions %d to %d of %s don't fit. The first: %s"
-                            .formatted(first, last, read.table(), differences(read, first, onlyClashes, listed)));
+                            .formatted(first, last, read.table(), differences(first, onlyClashes, listed)));
         }
     }
 
-    private List<String> differences(Call read, long version, boolean onlyClashes, List<Line> listed) {
+    private List<String> differences(long version, boolean onlyClashes, List<Line> listed) {
         List<String> differences = new ArrayList<>();
         Map<String, Edited> missing = history.model.edits(version);
         missing.values().removeIf(edited -> !edited.isHeld() || onlyClashes && !edited.clashes());
@@ -45,9 +45,6 @@ record HeldEdits(History history) {
                 differences.add(line + " for " + history.model.edited(version, line.key()));
             }
         }
-        missing.values()
-                .removeIf(
-                        edited -> edited.isForgettable() && history.commitExpired(edited.editedAt(), read.endMicros()));
         missing.forEach((key, edited) -> differences.add("no " + key + " for " + edited));
         return differences;
     }

@@ -37,7 +37,6 @@ final class History {
     private final Report report;
     private final Map<Long, List<Write>> commits;
     private final Map<Long, List<JsonNode>> changes = new HashMap<>();
-    private final Map<Long, Set<String>> listedByUpload = new HashMap<>();
     private final long historyMicros;
     private long lastVersion;
     private long lastSentMicros = Long.MIN_VALUE + 1;
@@ -59,8 +58,6 @@ final class History {
             known.add(read.endMicros(), read.version());
             if (read.request() instanceof Request.Changes page && read.status() == 200) {
                 addChanges(page.after(), read);
-            } else if (read.request() instanceof Request.UploadEdits edits && read.status() == 200) {
-                listedByUpload.put(edits.version(), UploadReport.listedKeys(read));
             } else if (read.request() instanceof Request.Settle(int hours) && read.status() == 200) {
                 model.setSettleHours(hours);
             }
@@ -97,11 +94,7 @@ final class History {
 
     /** Of an upload, a restore, an undo or a dry run. */
     Replacement replacement(Write write) {
-        return new Replacement(
-                model,
-                write,
-                version -> commitExpired(version, write.endMicros()),
-                write.dryRun() ? null : listedByUpload.get(write.version()));
+        return new Replacement(model, write);
     }
 
     /** What the history calls a version's commit. */

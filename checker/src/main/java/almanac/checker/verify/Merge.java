@@ -5,11 +5,8 @@ import almanac.checker.record.Request;
 import almanac.reference.Edited;
 import almanac.reference.Incoming;
 import almanac.reference.Meeting;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +39,8 @@ record Merge(Model model, Request request, long base, long before) {
     }
 
     /** A run is far shorter than any {@code settle_hours} but 0, so all its uploads count as made at one moment. */
-    Meeting meet(Collection<String> forgotten) {
+    Meeting meet() {
         Map<String, Edited> edits = model.edits(before);
-        forgotten.forEach(edits::remove);
         edits.replaceAll((_, edited) -> renames().isEmpty() ? edited : edited.renamed(renames()));
         Incoming.Way way = request instanceof Request.Upload upload
                 ? new Incoming.Upload(
@@ -54,17 +50,6 @@ record Merge(Model model, Request request, long base, long before) {
                         model.settleMillis)
                 : new Incoming.Restore(model.edits(source()));
         return new Meeting(edits, new Incoming(file().columns(), file()::row, base, way), this::names);
-    }
-
-    /** The keys of this upload whose deletions the table was free to forget, given which versions have expired. */
-    List<String> forgettable(LongPredicate expired) {
-        return model.edits(before).entrySet().stream()
-                .filter(edit -> edit.getValue().isForgettable() && request instanceof Request.Upload)
-                .filter(edit -> edit.getValue().editedAt() <= base
-                        && expired.test(edit.getValue().editedAt()))
-                .map(Map.Entry::getKey)
-                .filter(key -> names(key) && file().row(key) != null)
-                .toList();
     }
 
     @Nullable

@@ -105,7 +105,7 @@ final class Refusals {
                     base,
                     reshapes ? last : base,
                     before -> new Merge(model, write.request(), base, before)
-                            .meet(List.of())
+                            .meet()
                             .mayConflict());
         });
     }

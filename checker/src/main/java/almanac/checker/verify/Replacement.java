@@ -5,16 +5,12 @@ import almanac.checker.record.Request;
 import almanac.reference.Count;
 import almanac.reference.Incoming.Rows;
 import almanac.reference.Meeting;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Checks that an upload, a restore or an undo was free to commit, and applies it to the model. */
 final class Replacement {
@@ -23,27 +19,12 @@ final class Replacement {
     private final Merge merge;
     private final Meeting meeting;
 
-    /** False if nothing tells which of several old deletions had been forgotten. */
-    private final boolean certain;
-
-    /**
-     * @param expired whether a version was older than the history by the time of the reply
-     * @param listed the keys that the upload lists, if anyone read that
-     */
-    Replacement(Model model, Write write, LongPredicate expired, @Nullable Set<String> listed) {
+    Replacement(Model model, Write write) {
         this.model = model;
         this.write = write;
         long base = write.request() instanceof Request.Undo undo ? undo.version() : write.base();
         merge = new Merge(model, write.request(), base, write.dryRun() ? write.version() : write.version() - 1);
-        List<String> doubtful = merge.forgettable(expired).stream()
-                .sorted(Comparator.comparing(key -> listed != null && listed.contains(key)))
-                .toList();
-        int forgotten = IntStream.rangeClosed(0, doubtful.size())
-                .filter(count -> !doubtful.isEmpty() && fits(merge.meet(doubtful.subList(0, count))))
-                .findFirst()
-                .orElse(0);
-        meeting = merge.meet(doubtful.subList(0, forgotten));
-        certain = listed != null || forgotten == 0 || doubtful.stream().noneMatch(meeting.edits()::containsKey);
+        meeting = merge.meet();
     }
 
     UploadReport uploadReport() {
@@ -71,7 +52,7 @@ final class Replacement {
         model.beginEra(write.version(), merge.file());
         model.setExists(write.version(), true);
         meeting.edits().forEach((key, edited) -> model.write(write.version(), key, edited));
-        return certain;
+        return true;
     }
 
     /** A dry run's reply is what a commit on top of its version would do. */
@@ -91,8 +72,8 @@ final class Replacement {
         report.check(Promise.DRY_RUNS, counts(expected), () -> "Expected " + expected + ": " + write);
     }
 
-    private boolean fits(Meeting candidate) {
-        return Stream.of(Count.values()).allMatch(count -> candidate.allows(count, write.count(count.field)));
+    private boolean countsFit() {
+        return Stream.of(Count.values()).allMatch(count -> meeting.allows(count, write.count(count.field)));
     }
 
     private void checkCounts(Report report) {
@@ -100,7 +81,7 @@ final class Replacement {
         long previousRows = model.size(model.file(merge.before())).rows();
         report.check(
                 Promise.UPLOAD_COUNTS,
-                write.count("rows") == rows && write.count("previous_rows") == previousRows && fits(meeting),
+                write.count("rows") == rows && write.count("previous_rows") == previousRows && countsFit(),
                 () -> "Expected %d rows after %d, and %s: %s".formatted(rows, previousRows, meeting, write));
     }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The edits that an upload must list. */
@@ -19,10 +18,6 @@ record UploadReport(Merge merge, Meeting meeting) {
             Count.REBASED, "rebased", Count.KEPT, "kept", Count.CLASHED, "clash", Count.OVERWRITTEN, "overwritten");
 
     private record Line(String kind, String key, long beforeHash, long afterHash) {}
-
-    static Set<String> listedKeys(Call read) {
-        return lines(read).stream().map(Line::key).collect(Collectors.toSet());
-    }
 
     void checkList(Call read, Write write, Report report) {
         List<Line> listed = lines(read);

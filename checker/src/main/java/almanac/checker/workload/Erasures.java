@@ -1,5 +1,7 @@
 package almanac.checker.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.checker.record.DataFile;
 import almanac.checker.record.Digest;
 import almanac.checker.record.Entry.Probe;
@@ -12,14 +14,19 @@ import almanac.checker.workload.Http.Message;
 import almanac.checker.workload.Http.Reply;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +39,15 @@ public final class Erasures implements AutoCloseable {
     private static final long ERASED_MICROS = 300_000_000;
     private static final int DELETED_ROWS = 60;
 
+    /** What becomes of each fifth of the deleted rows, during the purge or after it. */
+    private enum Sequel {
+        BROUGHT_BACK,
+        MERGED,
+        CLEARED,
+        PUT,
+        DELETED_AGAIN
+    }
+
     /** For a file in a pack, a keyed file, and row files. */
     private static final List<Integer> SPANS = List.of(300, 30_000, 170_000, 170_000);
 
@@ -42,9 +58,13 @@ public final class Erasures implements AutoCloseable {
     private final String tenant;
     private final String table;
     private final Map<String, @Nullable Map<String, String>> edited = new HashMap<>();
+
+    /** Erased keys whose deletions were cleared. They have no row until the file comes again. */
+    private final List<String> cleared = new ArrayList<>();
+
+    private final AtomicLong version = new AtomicLong();
     private DataFile file = DataFile.NONE;
     private List<String> deleted = List.of();
-    private long version;
     private long lastWithDeletedRows;
 
     public Erasures(Cluster cluster, Recorder recorder, long seed) {
@@ -60,9 +80,9 @@ public final class Erasures implements AutoCloseable {
     public void fill() {
         write(Message.of("PUT", tenant));
         int span = Session.pick(random, SPANS);
-        upload(new DataFile(1, span, null, false));
-        upload(new DataFile(1, span, null, false, 1, null));
-        lastWithDeletedRows = version;
+        upload(new DataFile(1, span, null, false), "");
+        upload(new DataFile(1, span, null, false, 1, null), "");
+        lastWithDeletedRows = version.get();
         deleted = IntStream.range(0, span)
                 .mapToObj(DataFile::key)
                 .filter(key -> file.row(key) != null)
@@ -72,14 +92,30 @@ public final class Erasures implements AutoCloseable {
         deleted.forEach(key -> edited.put(key, null));
     }
 
-    /** Puts new rows for as long as the condition holds. */
+    /** Puts new rows, and brings deleted ones back, for as long as the condition holds. */
     public void editWhile(BooleanSupplier goesOn) {
+        Iterator<String> wanted = deleted(Sequel.BROUGHT_BACK).iterator();
         while (goesOn.getAsBoolean()) {
-            String key = DataFile.key(file.span() + edited.size());
-            Map<String, String> row = Map.of(DataFile.KEY_COLUMN, key, "a", "new", "b", "", "c", "");
-            write(Message.of("PUT", table + "/rows/" + Session.encode(key), row));
-            edited.put(key, row);
+            put(DataFile.key(file.span() + edited.size()));
+            if (wanted.hasNext()) {
+                bringBack(wanted.next());
+            }
             Session.pause(20);
+        }
+    }
+
+    /** The row is back unless the purge came first, and the patch tells which. */
+    private void bringBack(String key) {
+        edit("clear", List.of(key));
+        Reply reply = settle(keyed(Message.of("PATCH", table + "/rows/" + Session.encode(key), Map.of("a", "back"))));
+        if (reply.status() == 200) {
+            Map<String, String> row = new HashMap<>(requireNonNull(file.row(key)));
+            row.put("a", "back");
+            edited.put(key, row);
+            version.accumulateAndGet(versionOf(reply), Math::max);
+        } else {
+            expect("A patch of an erased row", 404, reply.status());
+            cleared.add(key);
         }
     }
 
@@ -91,13 +127,34 @@ public final class Erasures implements AutoCloseable {
         expect("A purge that is sent again", first, settle(purge));
     }
 
+    /** Sends some erased rows again, which a copy that is behind on the purge still has. May run beside {@link #editWhile}. */
+    public void mergeErased() {
+        List<String> keys = deleted(Sequel.MERGED);
+        String csv = Stream.concat(
+                        Stream.of(DataFile.COLUMNS.stream()),
+                        keys.stream().map(key -> DataFile.COLUMNS.stream().map(requireNonNull(file.row(key))::get)))
+                .map(cells -> cells.collect(Collectors.joining(",", "", "\n")))
+                .collect(Collectors.joining());
+        Reply reply = write(new Message("POST", table + "/merge", BodyPublishers.ofString(csv), Map.of()));
+        expect(
+                "Erased rows that a merge adds",
+                keys.size(),
+                reply.json().path("added").asInt(-1));
+    }
+
     public void checkPurged() {
         checkRows("after the purge");
         checkNoWayBack();
-        List<String> cleared = deleted.subList(0, DELETED_ROWS / 2);
-        edit("clear", cleared);
-        checkRows("after clearing purged rows");
-        upload(file);
+        edit("clear", deleted(Sequel.CLEARED));
+        cleared.addAll(deleted(Sequel.CLEARED));
+        deleted(Sequel.PUT).forEach(this::put);
+        edit("delete", deleted(Sequel.DELETED_AGAIN));
+        checkRows("after editing purged rows");
+        Reply again = upload(file, "?on_clash=file");
+        expect(
+                "Clashes with the unchanged file",
+                0,
+                again.json().path("clashes").asInt(-1));
         cleared.forEach(edited::remove);
         checkRows("after the file has come again");
     }
@@ -123,7 +180,7 @@ public final class Erasures implements AutoCloseable {
                 settle(keyed(create).with("Authorization", "Bearer " + token)).status());
         expect("A deleted tenant's table", 404, settle(Message.of("GET", table)).status());
         checkNoWayBack();
-        long before = version;
+        long before = version.get();
         Reply made = write(create);
         expect("The new table's version is above " + before + " in " + made, true, versionOf(made) > before);
         file = DataFile.NONE;
@@ -170,11 +227,11 @@ public final class Erasures implements AutoCloseable {
         Message export = Message.of("GET", table + "/export");
         expect(
                 "The export " + when,
-                Reply.of(200, Map.of("version", version, "digest", digest)),
+                Reply.of(200, Map.of("version", version.get(), "digest", digest)),
                 settle(node -> http.send(node, export, TIMEOUT, Reader::exported)));
         List<String> keys =
                 IntStream.range(0, 4 * DELETED_ROWS).mapToObj(DataFile::key).toList();
-        Message lookup = Message.of("POST", table + "/lookup", Map.of("keys", keys, "min_version", version));
+        Message lookup = Message.of("POST", table + "/lookup", Map.of("keys", keys, "min_version", version.get()));
         for (Node node : cluster.withRole("serve")) {
             Reply reply = settle(_ -> http.send(node, lookup, TIMEOUT));
             expect(
@@ -195,10 +252,24 @@ public final class Erasures implements AutoCloseable {
                 : DataFile.COLUMNS.stream().map(row::get).toList().toString();
     }
 
-    private void upload(DataFile next) {
+    private List<String> deleted(Sequel sequel) {
+        int share = DELETED_ROWS / Sequel.values().length;
+        return deleted.stream()
+                .skip((long) share * List.of(Sequel.values()).indexOf(sequel))
+                .limit(share)
+                .toList();
+    }
+
+    private Reply upload(DataFile next, String query) {
         file = next;
         byte[] csv = file.csv(Keying.PLAIN, 1, 1);
-        write(new Message("POST", table + "/replace", BodyPublishers.ofByteArray(csv), Map.of()));
+        return write(new Message("POST", table + "/replace" + query, BodyPublishers.ofByteArray(csv), Map.of()));
+    }
+
+    private void put(String key) {
+        Map<String, String> row = Map.of(DataFile.KEY_COLUMN, key, "a", "new", "b", "", "c", "");
+        write(Message.of("PUT", table + "/rows/" + Session.encode(key), row));
+        edited.put(key, row);
     }
 
     private void edit(String op, List<String> keys) {
@@ -209,7 +280,7 @@ public final class Erasures implements AutoCloseable {
     private Reply write(Message message) {
         Reply reply = settle(keyed(message));
         expect(message.method() + " " + message.path(), 200, reply.status() == 200 ? 200 : reply);
-        version = Math.max(version, versionOf(reply));
+        version.accumulateAndGet(versionOf(reply), Math::max);
         return reply;
     }
 

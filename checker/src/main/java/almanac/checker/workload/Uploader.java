@@ -120,7 +120,6 @@ final class Uploader {
     }
 
     private void followUp(RandomGenerator random, JsonNode result) {
-        // Only this list tells which old deletions the upload found forgotten.
         if (result.has("version")) {
             Request.UploadEdits edits = new Request.UploadEdits(
                     result.path("upload").asString(), result.path("version").asLong());

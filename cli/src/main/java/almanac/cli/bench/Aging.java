@@ -39,7 +39,7 @@ record Aging(Dataset dataset, int count) {
         return key % stride() == 0 && key / stride() < count;
     }
 
-    /** {@link Row#ABSENT} for a delete. A row that some files lack gets none, which a short history might forget. */
+    /** {@link Row#ABSENT} for a delete. A row that some files lack gets none. */
     long row(int key) {
         return kind(key) == 0 && !dataset.comesOrGoes(HOT, key)
                 ? Row.ABSENT

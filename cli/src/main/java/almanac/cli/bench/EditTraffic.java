@@ -80,17 +80,10 @@ final class EditTraffic {
 
     private Edit choose(int table, int key, long dueNanos) {
         int kind = random.nextInt(10);
-        long row = kind == 0 && deletionLasts(table, key)
-                ? Row.ABSENT
-                : run.dataset.editedRow(table, key, random.nextLong());
+        long row = kind == 0 ? Row.ABSENT : run.dataset.editedRow(table, key, random.nextLong());
         boolean patch = kind == 1 && run.model.table(table).seemsPresent(key);
         long column = random.nextBoolean() ? Row.PRICE : Row.TEAM;
         return new Edit(table, key, row, patch ? column : KeyHistory.WHOLE_ROW, dueNanos);
-    }
-
-    /** With a short history, a deletion that one file makes needless may be forgotten before the other file comes. */
-    private boolean deletionLasts(int table, int key) {
-        return !run.cluster.settings().containsKey("history_seconds") || !run.dataset.comesOrGoes(table, key);
     }
 
     private void send(Edit edit, Runnable then) {

@@ -84,10 +84,13 @@ public sealed interface Operation {
     @JsonTypeName("close-upload")
     record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}
 
-    /** Substitutes a merged run for its inputs, if they are all still there, and so is the base over which it purged. */
+    /**
+     * Substitutes a merged run for its inputs, if they are all still there.
+     *
+     * @param purgedThrough the newest of the cleared entries that it lacks, or 0
+     */
     @JsonTypeName("compact")
-    record Compact(
-            List<Run> inputs, Run output, long purgedThrough, long baseVersion, List<PointerStore.Condition> guards)
+    record Compact(List<Run> inputs, Run output, long purgedThrough, List<PointerStore.Condition> guards)
             implements Operation {}
 
     /** Puts a file without differences in the place of the one that it was made from, if that is still there. */
@@ -97,6 +100,7 @@ public sealed interface Operation {
     /**
      * Ends the history, and puts a file, notes and runs that hold nothing of deleted rows in the place of the table's.
      *
+     * @param erased the rows that the table's file has and {@code file} lacks
      * @param mostBytesBehind of runs that the committer writes anew itself, while edits wait
      * @param guards the claim that owns their objects first
      */
@@ -105,6 +109,7 @@ public sealed interface Operation {
             Request request,
             long baseVersion,
             FileLayer file,
+            ErasedKeys erased,
             List<Run> notes,
             Purged runs,
             long mostBytesBehind,

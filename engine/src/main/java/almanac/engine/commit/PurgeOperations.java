@@ -7,16 +7,19 @@ import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.upload.Upload;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
+import almanac.format.Key;
 import almanac.format.Run;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Enters in a draft the end of a table's history, with the {@link Erasure} that has the cleaner remove its bytes. */
 public final class PurgeOperations {
@@ -43,15 +46,13 @@ public final class PurgeOperations {
         node.catalog().awaitRevision(draft.generation());
         draft.readOutcomes(List.of(draft.keyOf(purge.request())));
         Remembered earlier = draft.outcome(draft.keyOf(purge.request()));
-        if ((earlier == null || !earlier.isFinal())
-                && (table.base().version() != purge.baseVersion()
-                        || purge.runs().bytesBehind(table.snapshot()) > purge.mostBytesBehind()
-                        || !draft.guard(purge.guards()))) {
+        boolean isRetry = earlier != null && earlier.isFinal();
+        Purged runs = isRetry ? purge.runs() : lastRound(purge, table);
+        if (runs == null) {
             return new Outcome.Fenced();
         }
         return draft.once(purge.request(), () -> {
             requireNoUpload(node.catalog(), draft.name());
-            Purged runs = purge.runs().advance(node, table, null);
             Base.Content content = table.base().content() instanceof Base.Live live
                     ? live.with(purge.file(), purge.notes())
                     : table.base().content();
@@ -63,6 +64,19 @@ public final class PurgeOperations {
                     purge.guards().getFirst().generation());
             return new Outcome.Committed(table.version());
         });
+    }
+
+    /** Null if the builder has to do another round, or to start over. */
+    private @Nullable Purged lastRound(Operation.Purge purge, Table table) {
+        if (table.base().version() != purge.baseVersion()
+                || !purge.runs().canAdvanceTo(table.snapshot())
+                || purge.runs().bytesBehind(table.snapshot()) > purge.mostBytesBehind()
+                || !draft.guard(purge.guards())) {
+            return null;
+        }
+        Purged runs = purge.runs().advance(node, table, null);
+        List<Key> needed = purge.erased().neededBy(node, table, runs.editsSince(purge.runs()), Lane.PROMPT);
+        return needed.isEmpty() ? runs : null;
     }
 
     /** Keeps only the version. A table that is made under the name again must not meet the old one's idempotency keys. */

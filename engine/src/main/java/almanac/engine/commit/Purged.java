@@ -32,6 +32,16 @@ public record Purged(long through, List<Run> seen, List<Run> edits, List<Run> ou
         return Run.bytes(unseen(snapshot.edits())) + Run.bytes(unseen(snapshot.outcomes()));
     }
 
+    /** False once a merge has dropped a clear that no round has seen, which would leave the edits that it ended in force. */
+    public boolean canAdvanceTo(Snapshot snapshot) {
+        return snapshot.purgedThrough() <= through;
+    }
+
+    /** What the rounds after an earlier state have added. */
+    public List<Run> editsSince(Purged earlier) {
+        return edits.subList(earlier.edits.size(), edits.size());
+    }
+
     /** Without {@code objects}, all new files stay inline. */
     public Purged advance(Node node, Table table, @Nullable Supplier<ObjectWriter> objects) {
         Snapshot snapshot = table.snapshot();

@@ -106,14 +106,11 @@ final class TableOperations {
 
     private Outcome compact(Operation.Compact compact) {
         Snapshot merged = table.snapshot().compact(compact.inputs(), compact.output(), compact.purgedThrough());
-        // A deletion that was needless over one file hides a row of the next.
-        boolean isOverSameFile = compact.purgedThrough() == 0
-                || compact.baseVersion() == table.base().version();
         Base base = table.base().compact(compact.inputs(), compact.output());
         if (!base.equals(table.base())) {
             merged = merged.move(base.encode(), UnaryOperator.identity(), UnaryOperator.identity());
         }
-        if (isOverSameFile && !merged.equals(table.snapshot()) && draft.guard(compact.guards())) {
+        if (!merged.equals(table.snapshot()) && draft.guard(compact.guards())) {
             draft.set(new Table(merged, base));
         }
         return new Outcome.Done();

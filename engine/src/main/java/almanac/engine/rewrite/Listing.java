@@ -31,13 +31,12 @@ final class Listing {
         room = soFar.mayStop() ? REBASED_FACTOR * share : Long.MAX_VALUE;
     }
 
-    /** An entry that {@code mayBeForgotten} is always stored, since the table may lack it by the commit. */
-    void add(Batch batch, RebaseRule met, boolean mayBeForgotten) {
+    void add(Batch batch, RebaseRule met) {
         long place = Report.placeOf(batch.keys.hash(batch.index()));
         if (room < 0) {
             storedBelow = Math.min(storedBelow, place);
         }
-        if (place < storedBelow || mayBeForgotten) {
+        if (place < storedBelow) {
             ValueAt fate = ValueAt.of(met.fate().encode());
             fates.add(batch.keys, batch.index(), fate);
             long size = (long) batch.keys.length(batch.index()) + fate.length();

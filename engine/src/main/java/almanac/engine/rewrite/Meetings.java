@@ -4,7 +4,6 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Problem;
-import almanac.format.Layer;
 import almanac.format.RebaseRule;
 import almanac.format.RunBuffer;
 import almanac.format.Table;
@@ -64,9 +63,7 @@ final class Meetings {
     private void holdOne(Batch batch) {
         check(batch, batch.meet(rule));
         count(rule, 1);
-        // Compaction may forget a deletion of a key that the previous file lacks before this upload commits.
-        boolean mayBeForgotten = batch.entry.kind() == Layer.Kind.DELETES && !batch.old.isRow() && batch.fresh.isRow();
-        boolean writesEntry = keepsRuns ? mayBeForgotten || rule.changesEntry() : rule.holdsAnything();
+        boolean writesEntry = keepsRuns ? rule.changesEntry() : rule.holdsAnything();
         boolean writesNotes = writesNotes(rule, batch);
         boolean lists = rule.isCounted();
 
@@ -88,7 +85,7 @@ final class Meetings {
             add(notes, batch, rule.notes());
         }
         if (lists) {
-            listing.add(batch, rule, mayBeForgotten);
+            listing.add(batch, rule);
         }
     }
 

@@ -121,7 +121,7 @@ public record Rebased(
 
     /**
      * A snapshot's runs are few, and its copies have them. They have all that was seen before, unless a merge of the oldest
-     * has forgotten deletions since.
+     * has dropped cleared entries since.
      */
     private List<Run> seenWith(Snapshot snapshot) {
         List<Run> runs = snapshot.edits();

@@ -11,7 +11,6 @@ import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Staging;
-import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.Nearby;
 import almanac.engine.storage.ObjectWriter;
@@ -38,6 +37,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -118,19 +118,22 @@ public final class Compactor {
                 && Collections.indexOfSubList(table.snapshot().outcomes(), merge.inputs()) < 0) {
             return false;
         }
-        long purgeThrough = firstEdit == 0 ? forgettableVersion(merge.table(), table) : 0;
+        long clearedThrough = firstEdit == 0 ? forgettableVersion(merge.table(), table) : 0;
+        AtomicLong newestDropped = new AtomicLong();
         long expiredBefore =
                 firstEdit < 0 ? Horizon.of(node.catalog()).outcomes().expiredBefore() : 0;
         Sieve sieve = (layers, slice) -> {
             if (firstNotes >= 0) {
                 return at -> firstNotes > 0 || !Notes.areEmpty(at.value());
             }
-            Set<Key> purged = needlessDeletions(merge.table(), table, layers, slice, purgeThrough);
-            return at -> at.version() >= expiredBefore
-                    && !(at.version() <= purgeThrough
-                            && (at.kind() == Layer.Kind.DELETES
-                                    ? purged.contains(at.key())
-                                    : at.value().holdsNothing()));
+            Set<Key> needless = needlessClears(table, layers, slice, clearedThrough);
+            return at -> {
+                if (!needless.isEmpty() && needless.contains(at.key())) {
+                    newestDropped.accumulateAndGet(at.version(), Math::max);
+                    return false;
+                }
+                return at.version() >= expiredBefore;
+            };
         };
         try (Output output = new Output(new Label(merge.table(), merge.generation()))) {
             Run run = isOfFile
@@ -142,10 +145,7 @@ public final class Compactor {
                 staging.await();
             }
             List<PointerStore.Condition> guards = output.claim == null ? List.of() : List.of(output.claim.guard());
-            writes.send(
-                    merge.table(),
-                    new Operation.Compact(
-                            merge.inputs(), run, purgeThrough, table.base().version(), guards));
+            writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, newestDropped.get(), guards));
             // No edit waits for this.
             node.scheduler()
                     .start(
@@ -165,32 +165,31 @@ public final class Compactor {
         return oldest <= 1 ? 0 : Math.min(openBases, oldest);
     }
 
-    /** Old deletions of keys that no file has had since, which so have no notes. In the oldest run, they hide nothing. */
-    private Set<Key> needlessDeletions(TableName name, Table table, List<Layer> layers, Slice slice, long through) {
-        Set<Key> keys = new HashSet<>();
-        List<Layer> deletes = layers.stream()
-                .filter(layer -> layer.kind() == Layer.Kind.DELETES)
-                .toList();
-        if (through == 0 || deletes.isEmpty()) {
-            return keys;
+    /**
+     * Keys whose edits have all ended long ago. In the oldest run, their entries hide nothing. One whose row a purge has
+     * erased keeps its entry, so that the next upload meets the key and ends that note.
+     */
+    private Set<Key> needlessClears(Table table, List<Layer> layers, Slice slice, long through) {
+        if (through == 0) {
+            return Set.of();
         }
         SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
-        KeyBatch old =
-                reader.walk(deletes, slice, at -> at.version() <= through).keys();
-        Values notes = reader.find(Run.layers(table.base().notes()), slice, old);
-        node.compute(() -> {
-            for (int index = 0; index < old.count(); index++) {
+        KeyBatch cleared = reader.walk(
+                        layers,
+                        slice,
+                        at -> at.version() <= through && at.value().holdsNothing())
+                .keys();
+        Values notes = reader.find(Run.layers(table.base().notes()), slice, cleared);
+        return node.compute(() -> {
+            Set<Key> keys = new HashSet<>();
+            for (int index = 0; index < cleared.count(); index++) {
                 Value noted = notes.get(index);
-                if (noted == null || !Notes.areOfDeletion(noted)) {
-                    keys.add(old.key(index));
+                if (noted == null || !Notes.areOfErasedRow(noted, table.schema().cellCount())) {
+                    keys.add(cleared.key(index));
                 }
             }
-            return true;
+            return keys;
         });
-        keys.removeAll(node.fileRows()
-                .find(FileRows.Source.of(name, table), keys, Lane.BULK)
-                .keySet());
-        return keys;
     }
 
     /** Opens a claim only if the output needs objects of its own. */

@@ -2,40 +2,41 @@ package almanac.engine.upload;
 
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.commit.ErasedKeys;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.task.Tasks;
 import almanac.format.FileLayer;
+import almanac.format.FileSet;
 import almanac.format.Key;
 import almanac.format.Layer;
 import almanac.format.MergeCursor;
 import almanac.format.PurgedNotes;
+import almanac.format.RowSet;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import almanac.format.Table;
 import almanac.format.Value;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's last file and notes, once the rows that edits have deleted are taken out of them.
- *
- * @param file has one more difference, unless it had none of those rows
  */
-record DeletedRows(FileLayer file, List<Run> notes) {
+record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
 
     /** Their rows are read, and may be wide. */
     private static final int KEYS_AT_ONCE = 64;
 
+    /** Its file has one more difference, unless it had none of those rows. */
     static DeletedRows of(Node node, TableName name, Table table, List<Run> edits, ObjectWriter objects) {
         List<Layer> entries = Run.layers(edits);
         List<Layer> known = Run.layers(table.base().notes());
@@ -47,19 +48,17 @@ record DeletedRows(FileLayer file, List<Run> notes) {
         for (Slice slice : Slice.ALL.split(bits)) {
             Map<Key, Value> held = read(node, table, entries, slice);
             Map<Key, Value> noted = read(node, table, known, slice);
-            Set<Key> inFile = deletedOfFile(node, FileRows.Source.of(name, table), held);
+            Map<Key, byte[]> inFile = deletedOfFile(node, name, table, held);
             RunBuffer sliceRemovals = new RunBuffer();
             RunBuffer sliceNotes = node.compute(() -> {
                 RunBuffer kept = new RunBuffer();
                 held.forEach((key, entry) -> {
-                    Value note = entry.kind() == Layer.Kind.DELETES
-                            ? PurgedNotes.ofDeletion(
-                                    entry, noted.get(key), table.schema().cellCount(), inFile.contains(key))
-                            : noted.get(key);
+                    Value note =
+                            PurgedNotes.of(entry, noted.get(key), table.schema().cellCount(), inFile.get(key));
                     if (note != null) {
                         kept.add(key, note);
                     }
-                    if (inFile.contains(key)) {
+                    if (inFile.containsKey(key)) {
                         sliceRemovals.add(key, REMOVED);
                     }
                 });
@@ -69,28 +68,70 @@ record DeletedRows(FileLayer file, List<Run> notes) {
             notes.add(slice.index(), sliceNotes);
             removed += inFile.size();
         }
-        FileLayer was = table.base().file();
-        List<Run> differences = new ArrayList<>(was.differences());
-        differences.addAll(unlessEmpty(removals.finish()));
+        List<Run> erased = unlessEmpty(removals.finish());
         return new DeletedRows(
-                new FileLayer(was.keyed(), was.rowSet(), differences, was.rows() - removed, was.endsWithLineBreak()),
-                unlessEmpty(notes.finish()));
+                changed(table.base().file(), erased, -removed), new ErasedKeys(erased), unlessEmpty(notes.finish()));
     }
 
-    private static Set<Key> deletedOfFile(Node node, FileRows.Source file, Map<Key, Value> held) {
+    /** The same rows in other files. */
+    DeletedRows in(FileLayer sameFile) {
+        return new DeletedRows(sameFile, erased, notes);
+    }
+
+    /**
+     * With the rows put back whose deletions were cleared by these later edits.
+     *
+     * @return null if the purge has to start over, as when they are too many for one file
+     */
+    @Nullable
+    DeletedRows after(Node node, TableName name, Table table, List<Run> edits, ObjectWriter objects) {
+        List<Key> needed = erased.neededBy(node, table, edits, Lane.BULK);
+        if (needed.isEmpty()) {
+            return this;
+        }
+        RunBuffer rows = new RunBuffer();
+        long bytes = 0;
+        for (List<Key> keys :
+                needed.stream().gather(Gatherers.windowFixed(KEYS_AT_ONCE)).toList()) {
+            if (bytes > node.sizes().runFileBytes()) {
+                return null;
+            }
+            Map<Key, byte[]> found = node.fileRows().find(FileRows.Source.of(name, table), keys, Lane.BULK);
+            for (Key key : keys) {
+                byte[] row = found.get(key);
+                if (row == null) {
+                    // Another purge has come first.
+                    return null;
+                }
+                rows.add(key, new Value(Layer.Kind.CHANGED, row));
+                bytes += key.bytes().length + row.length;
+            }
+        }
+        RunWriter output = new RunWriter(node, () -> objects, table.hash(), 0);
+        output.add(0, rows);
+        Run putBack = output.finish();
+        return new DeletedRows(changed(file, List.of(putBack), needed.size()), erased.without(putBack), notes);
+    }
+
+    private static FileLayer changed(FileLayer was, List<Run> differences, long moreRows) {
+        return new FileLayer(FileSet.EMPTY, RowSet.EMPTY, differences, was.rows() + moreRows, was.endsWithLineBreak())
+                .over(was);
+    }
+
+    /** The fingerprints of the file's rows that are deleted. */
+    private static Map<Key, byte[]> deletedOfFile(Node node, TableName name, Table table, Map<Key, Value> held) {
         List<List<Key>> batches = node.compute(() -> held.entrySet().stream()
                 .filter(entry -> entry.getValue().kind() == Layer.Kind.DELETES)
                 .map(Map.Entry::getKey)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .toList());
-        Set<Key> found = new HashSet<>();
-        Tasks.forEach(
-                node.scheduler(),
-                batches.size(),
-                4,
-                index -> found.addAll(node.fileRows()
-                        .find(file, batches.get(index), Lane.BULK)
-                        .keySet()));
+        Map<Key, byte[]> found = new HashMap<>();
+        Tasks.forEach(node.scheduler(), batches.size(), 4, index -> {
+            Map<Key, byte[]> rows =
+                    node.fileRows().find(FileRows.Source.of(name, table), batches.get(index), Lane.BULK);
+            rows.forEach((key, row) ->
+                    found.put(key, PurgedNotes.fingerprints(row, table.schema().cellCount())));
+        });
         return found;
     }
 

@@ -27,7 +27,8 @@ import java.util.List;
 
 /**
  * Purges a table: writes it anew without its deleted rows, and commits that without a history and without a new version.
- * The cleaner then erases all that the table wrote before. Edits go on meanwhile. Tasks only.
+ * The cleaner then erases all that the table wrote before. Edits go on meanwhile, and a row whose deletion
+ * they clear stays. Tasks only.
  */
 public final class Purges {
     private static final int ATTEMPTS = 3;
@@ -88,37 +89,43 @@ public final class Purges {
         // Epoch 0 is the fold's.
         ObjectWriter objects = new ObjectWriter(node, claim.id(), 1).labelled(new Label(name, claim.id()));
         Purged runs = Purged.NOTHING.advance(node, table, () -> objects);
-        DeletedRows deleted = DeletedRows.of(node, name, table, runs.edits(), objects);
-        FileLayer file = deleted.file().differences().isEmpty()
-                ? outOfPacks(deleted.file())
-                : log.folds().rewrite(name, table, deleted.file(), claim);
+        DeletedRows first = DeletedRows.of(node, name, table, runs.edits(), objects);
+        DeletedRows deleted = first.in(
+                first.file().differences().isEmpty()
+                        ? outOfPacks(first.file())
+                        : log.folds().rewrite(name, table, first.file(), claim));
         Staging staging = new Staging(node, name, claim.guard());
-        for (int round = 0; round < ROUNDS; round++) {
+        for (int round = 0; round < ROUNDS && deleted != null; round++) {
             runs.edits().stream().map(Run::files).forEach(staging::add);
+            deleted.file().differences().stream().map(Run::files).forEach(staging::add);
             staging.await();
-            Table now = node.table(name);
-            if (now.base().version() != table.base().version()) {
-                break;
-            }
             // Where edits keep ahead of the rounds, they are held up a little longer.
             long mostBytes = (long) node.sizes().sliceBytes() << round / 2;
-            if (runs.bytesBehind(now.snapshot()) <= mostBytes / 2) {
+            if (runs.bytesBehind(node.table(name).snapshot()) <= mostBytes / 2) {
                 Operation purge = new Operation.Purge(
                         request,
                         table.base().version(),
-                        file,
+                        deleted.file(),
+                        deleted.erased(),
                         deleted.notes(),
                         runs,
                         mostBytes,
                         List.of(claim.guard(), noOtherPurge));
                 Outcome outcome = log.writes().send(name, purge);
-                if (!(outcome instanceof Outcome.Fenced) || !node.catalog().holds(noOtherPurge)) {
+                if (!(outcome instanceof Outcome.Fenced)) {
                     return outcome;
                 }
                 node.catalog().sync();
-            } else {
-                runs = runs.advance(node, now, () -> objects);
             }
+            Table now = node.table(name);
+            if (now.base().version() != table.base().version()
+                    || !runs.canAdvanceTo(now.snapshot())
+                    || !node.catalog().holds(noOtherPurge)) {
+                break;
+            }
+            Purged next = runs.advance(node, now, () -> objects);
+            deleted = deleted.after(node, name, now, next.editsSince(runs), objects);
+            runs = next;
         }
         return new Outcome.Fenced();
     }

@@ -8,6 +8,7 @@ import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.EditPolicy;
+import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
@@ -27,6 +28,7 @@ import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.KeyedFile;
 import almanac.format.Layer;
+import almanac.format.Notes;
 import almanac.format.RowFile;
 import almanac.format.Run;
 import almanac.format.Schema;
@@ -67,6 +69,9 @@ final class Auditor {
     private final Map<FileRef, Saved> retained = new LinkedHashMap<>();
 
     private final Map<String, Saved> pinned = new TreeMap<>();
+
+    /** The revision of each table's last purge. */
+    private final Map<String, Long> purges = new HashMap<>();
 
     private final MergedRuns mergedRuns;
     private boolean stopped;
@@ -151,6 +156,11 @@ final class Auditor {
         } else if (change.key().startsWith(Placement.FAMILY.prefix())) {
             ledger(TableName.parse(name)).settings =
                     Objects.requireNonNullElse(cluster.pointers.get(Placement.FAMILY, name), Placement.DEFAULT);
+        } else if (change.key().startsWith(Erasure.FAMILY.prefix()) && change.value() != null) {
+            long revision = cluster.pointers.get(Erasure.FAMILY, name).revision();
+            if (!Objects.equals(purges.put(name, revision), revision)) {
+                purged(ledger(TableName.parse(name)), cluster.pointers.get(Pointer.FAMILY, name));
+            }
         } else if (change.key().startsWith(Claims.Claim.FAMILY.prefix())) {
             Claims.Claim claim = cluster.pointers.get(Claims.Claim.FAMILY, name);
             forgetExpired();
@@ -211,8 +221,8 @@ final class Auditor {
             forgotten(ledger, pointer);
             return;
         }
-        Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
-        Table table = new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
+        Table table = tableAt(pointer);
+        Snapshot snapshot = table.snapshot();
         List<FileRef> files = new ArrayList<>(List.of(pointer.snapshot(), snapshot.base()));
         snapshot.edits().forEach(run -> files.addAll(run.files()));
         snapshot.edits().forEach(mergedRuns::remember);
@@ -251,8 +261,34 @@ final class Auditor {
                 .isLessThanOrEqualTo(MAX_RUNS);
         if (table.exists()) {
             model.checkSchema(table.schema());
-            checkRows(ledger, rowsOf(table));
+            checkRows(ledger, rowsOf(table, table.layers()));
         }
+    }
+
+    private Table tableAt(Pointer pointer) {
+        Snapshot snapshot = Snapshot.decode(cluster.objects.read(pointer.snapshot()));
+        return new Table(snapshot, Base.decode(cluster.objects.read(snapshot.base())));
+    }
+
+    /** Which rows a purge erases depends on when it began, so that is taken from what it saved. Its client judges it. */
+    private void purged(Ledger ledger, Pointer pointer) {
+        Table table = tableAt(pointer);
+        Set<String> staying = rowsOf(table, table.base().file().layers()).keySet();
+        ledger.purge(ledger.now().purge(staying, key -> notesErasedRow(table, key)));
+        // A purge cuts off exports.
+        pinned.values().removeIf(saved -> saved.ledger() == ledger);
+    }
+
+    private boolean notesErasedRow(Table table, String text) {
+        Key key = Key.of(table.hash(), text.getBytes(UTF_8));
+        return Run.layers(table.base().notes()).stream()
+                .map(layer -> layer.files().fileFor(key.hash()))
+                .filter(file -> file.rows() > 0)
+                .map(file -> KeyedFile.of(cluster.objects.read(file)).get(key.hash(), key.bytes()))
+                .anyMatch(notes -> notes != null
+                        && Notes.areOfErasedRow(
+                                new Value(Layer.Kind.INSERTS, notes),
+                                table.schema().cellCount()));
     }
 
     private static void checkRows(Ledger ledger, Map<String, Map<String, String>> saved) {
@@ -323,7 +359,7 @@ final class Auditor {
                 }
                 case Intent.Replace _, Intent.Restore _ -> {
                     replaced = meet(ask, commit.upload());
-                    yield replaced.result(rowsOf(saved)::containsKey);
+                    yield replaced.result();
                 }
             };
         } catch (AlmanacException e) {
@@ -369,7 +405,7 @@ final class Auditor {
     }
 
     /** Reads each file whole and lays the layers over each other, so that it shares no merging with the engine. */
-    private Map<String, Map<String, String>> rowsOf(Table table) {
+    private Map<String, Map<String, String>> rowsOf(Table table, List<Layer> layers) {
         Map<String, Map<String, String>> rows = new TreeMap<>();
         Map<String, byte[]> fileRows = new TreeMap<>();
         for (FileRef file : table.base().file().rowSet().files()) {
@@ -380,7 +416,7 @@ final class Auditor {
             });
         }
         fileRows.forEach((key, cells) -> rows.put(key, Model.row(table.schema(), Cells.decode(cells))));
-        for (Layer layer : table.layers().reversed()) {
+        for (Layer layer : layers.reversed()) {
             for (FileRef file : layer.files().files()) {
                 byte[] bytes = cluster.objects.read(file);
                 Decoder records = new Decoder(bytes, layer.layoutOf(file).recordsOffset());

@@ -68,7 +68,7 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
         if (expected != null && expected != rows.size()) {
             throw ErrorCode.ROW_COUNT_MISMATCH.because("");
         }
-        return new Model(0, key, columns, rows, rows, parts.stream().noneMatch(Csv::unended), Map.of(), 0);
+        return new Model(0, key, columns, rows, rows, parts.stream().noneMatch(Csv::unended), Map.of(), 0, Map.of());
     }
 
     /** The table's file with the rows of a merge put in or taken out. */
@@ -83,7 +83,7 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
                                 ? null
                                 : Model.project(row, columns)));
         boolean endsLines = table.file().isEmpty() ? merge.endsLines() : table.endsLines();
-        return new Model(0, merge.key(), columns, rows, rows, endsLines, Map.of(), 0);
+        return new Model(0, merge.key(), columns, rows, rows, endsLines, Map.of(), 0, Map.of());
     }
 
     /** The text in a few pieces, with a pause before each. If it is {@code cut}, the connection breaks on the way. */

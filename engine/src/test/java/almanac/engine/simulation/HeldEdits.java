@@ -55,7 +55,6 @@ final class HeldEdits {
                 differences.add(edit + " at version " + table.version() + story(ledger, table, edit.key()));
             }
         }
-        missing.values().removeIf(ledger::mayBeForgotten);
         missing.keySet()
                 .forEach(key ->
                         differences.add("no " + key + " at version " + table.version() + story(ledger, table, key)));

@@ -8,7 +8,6 @@ import almanac.engine.commit.Edit;
 import almanac.engine.upload.UploadOptions;
 import almanac.format.Commit;
 import almanac.format.Schema;
-import almanac.reference.Edited;
 import almanac.reference.FileSize;
 import almanac.reference.Incoming;
 import java.util.ArrayList;
@@ -49,6 +48,9 @@ final class Ledger {
 
     /** The last version at which the columns, their order or their spelling changed. */
     long columnsChangedAt;
+
+    /** The step that the last purge made, or 0. */
+    int purgedStep;
 
     private final Cluster cluster;
     private final List<Step> steps =
@@ -119,6 +121,19 @@ final class Ledger {
         lastStepOfVersion.add(lastStep());
     }
 
+    /** A purge makes no version, but changes the file beneath the current one. */
+    void purge(Model purged) {
+        Step last = steps.getLast();
+        steps.add(new Step(
+                purged, last.kind(), List.of(), last.replaced(), last.renames(), last.atMillis(), last.sinceMillis()));
+        purgedStep = lastStep();
+        lastStepOfVersion.set((int) purged.version(), purgedStep);
+    }
+
+    Model lastPurged() {
+        return steps.get(purgedStep).table();
+    }
+
     /** Whether the promise to keep a version's rows has run out. */
     boolean mayHaveExpired(long version) {
         if (version >= now().version()) {
@@ -131,12 +146,9 @@ final class Ledger {
 
     /** Whether the promise to keep the commit after a version has run out. */
     boolean changesMayHaveExpired(long after) {
-        return after < now().version() && isOlderThanHistory(stepOf(after + 1).sinceMillis());
-    }
-
-    /** Whether it is a deletion that the table is free to forget by now. */
-    boolean mayBeForgotten(Edited edited) {
-        return edited.isForgettable() && changesMayHaveExpired(edited.editedAt() - 1);
+        return after < lastPurged().version()
+                || after < now().version()
+                        && isOlderThanHistory(stepOf(after + 1).sinceMillis());
     }
 
     boolean isOlderThanHistory(long sinceMillis) {
@@ -189,10 +201,9 @@ final class Ledger {
                 && incoming.size().isTooSmallAfter(table.size())) {
             verdict.must().add(ErrorCode.TOO_FEW_ROWS);
         }
-        Replaced replaced =
-                new Replaced(table, incoming, ask.named(), base, way(ask, opening, incoming), this::mayBeForgotten);
-        if (replaced.remembering.mayConflict()) {
-            (replaced.forgetting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
+        Replaced replaced = new Replaced(table, incoming, ask.named(), base, way(ask, opening, incoming));
+        if (replaced.meeting.mayConflict()) {
+            (replaced.meeting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }
         return new Verdict(verdict.must(), verdict.may(), replaced);
     }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * A table at one moment, as plain maps. Column names are in lower case, and rows leave out the key column.
@@ -22,6 +23,7 @@ import java.util.TreeSet;
  * @param file the rows of the previous file
  * @param endsLines whether each part of that file ended with a line break
  * @param replacedAt the last upload, restore or drop
+ * @param erased the rows that purges have taken out of that file. The next file is still compared with them
  */
 record Model(
         long version,
@@ -31,12 +33,13 @@ record Model(
         Map<String, Map<String, String>> file,
         boolean endsLines,
         Map<String, Edited> edited,
-        long replacedAt) {
-    static final Model NONE = new Model(0, null, Set.of(), Map.of(), Map.of(), true, Map.of(), 0);
+        long replacedAt,
+        Map<String, Map<String, String>> erased) {
+    static final Model NONE = new Model(0, null, Set.of(), Map.of(), Map.of(), true, Map.of(), 0, Map.of());
 
     /** A table that holds a file and nothing else. */
     static Model of(String key, Set<String> columns, Map<String, Map<String, String>> rows) {
-        return new Model(0, key, columns, rows, rows, true, Map.of(), 0);
+        return new Model(0, key, columns, rows, rows, true, Map.of(), 0, Map.of());
     }
 
     /** A row by column name in lower case. */
@@ -93,7 +96,7 @@ record Model(
         nextRows.replaceAll((_, row) -> Edited.not(row).renamed(names).row());
         Map<String, Edited> nextEdited = new TreeMap<>(edited);
         nextEdited.replaceAll((_, held) -> held.renamed(names));
-        return new Model(version, nextKey, nextColumns, nextRows, file, endsLines, nextEdited, replacedAt);
+        return new Model(version, nextKey, nextColumns, nextRows, file, endsLines, nextEdited, replacedAt, erased);
     }
 
     boolean hasShapeOf(Model other) {
@@ -101,11 +104,32 @@ record Model(
     }
 
     Model create(Model shape) {
-        return new Model(version + 1, shape.key, shape.columns, Map.of(), Map.of(), true, Map.of(), replacedAt);
+        return new Model(
+                version + 1, shape.key, shape.columns, Map.of(), Map.of(), true, Map.of(), replacedAt, Map.of());
     }
 
     Model drop() {
-        return new Model(version + 1, null, Set.of(), Map.of(), Map.of(), true, Map.of(), version + 1);
+        return new Model(version + 1, null, Set.of(), Map.of(), Map.of(), true, Map.of(), version + 1, Map.of());
+    }
+
+    /**
+     * @param staying the keys that are left in the file
+     * @param isNoted whether the table still knows that a key's row was erased. It may forget that once the key was cleared
+     */
+    Model purge(Set<String> staying, Predicate<String> isNoted) {
+        Map<String, Map<String, String>> nextFile = new TreeMap<>(file);
+        nextFile.keySet().retainAll(staying);
+        Map<String, Map<String, String>> nextErased = new TreeMap<>(erased);
+        nextErased.putAll(file);
+        nextErased.keySet().removeAll(staying);
+        Map<String, Edited> nextEdited = new TreeMap<>(edited);
+        for (String gone : List.copyOf(nextErased.keySet())) {
+            if (!isNoted.test(gone)) {
+                nextErased.remove(gone);
+                nextEdited.computeIfPresent(gone, (_, held) -> held.madeOver(null, 0));
+            }
+        }
+        return new Model(version, key, columns, rows, nextFile, endsLines, nextEdited, replacedAt, nextErased);
     }
 
     /** The table after a batch of edits. Throws the batch's refusal if it has one. */
@@ -120,16 +144,17 @@ record Model(
             check(step, next.get(edit.key()));
             Map<String, String> fileRow = file.get(edit.key());
             Edited before = nextEdited.getOrDefault(edit.key(), Edited.not(fileRow));
+            Map<String, String> asSent = fileRow == null ? erased.get(edit.key()) : fileRow;
             Edited after = switch (edit.op()) {
-                case PUT -> before.put(atVersion, project(edit.row(), columns), fileRow);
-                case PATCH -> before.patch(atVersion, edit.row(), fileRow);
-                case DELETE -> before.delete(atVersion, fileRow);
+                case PUT -> before.put(atVersion, project(edit.row(), columns), asSent);
+                case PATCH -> before.patch(atVersion, edit.row(), asSent);
+                case DELETE -> before.delete(atVersion, asSent);
                 case CLEAR -> before.clear(atVersion, fileRow);
             };
             nextEdited.put(edit.key(), after);
             next.compute(edit.key(), (_, _) -> after.row());
         }
-        return new Model(atVersion, key, columns, next, file, endsLines, nextEdited, replacedAt);
+        return new Model(atVersion, key, columns, next, file, endsLines, nextEdited, replacedAt, erased);
     }
 
     /** Fails unless the engine's columns are these. */

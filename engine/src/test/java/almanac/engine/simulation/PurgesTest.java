@@ -80,6 +80,134 @@ class PurgesTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "put", "put delete purge", "clear delete", "clear age put", "put purge"})
+    void editAfterAPurgeStandsAgainstTheUnchangedFile(String steps) {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(4, "gone,secret"));
+            scene.delete("gone");
+            purge(scene, "first");
+            for (String step : steps.split(" ")) {
+                switch (step) {
+                    case "put" -> scene.put("gone", "a=anonymous");
+                    case "delete" -> scene.delete("gone");
+                    case "clear" -> clear(scene, "gone");
+                    case "age" -> LastingDeletionsTest.ageAndMerge(scene);
+                    default -> purge(scene, "second");
+                }
+            }
+            List<String> before = scene.rows();
+
+            UploadResult result = scene.replace("on_clash=file", file(4, "gone,secret"));
+
+            assertThat(result.edits().clashes()).isZero();
+            assertThat(scene.rows()).isEqualTo(before);
+        });
+    }
+
+    @Test
+    void exportAfterAPurgeCostsNoPut() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(4, "gone,secret"));
+            scene.delete("gone");
+            purge(scene, "purge");
+            scene.put("gone", "a=anonymous");
+
+            scene.replace("", file(4, "gone,anonymous"));
+            scene.replace("", file(4, "gone,secret"));
+
+            assertThat(scene.rows()).contains("gone,anonymous");
+        });
+    }
+
+    @Test
+    void erasedRowCountsForNoFileButTheNext() {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(4, "gone,secret"));
+            scene.delete("gone");
+            purge(scene, "purge");
+            clear(scene, "gone");
+            LastingDeletionsTest.ageAndMerge(scene);
+            scene.replace("", file(4));
+            scene.put("gone", "a=anonymous");
+
+            assertThat(scene.replace("", file(4, "gone,secret")).edits().clashes())
+                    .isOne();
+        });
+    }
+
+    @Test
+    void valueThatAFileNoLongerHasLeavesTheStore() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(4, "agreed,secret-1", "overtaken,secret-2"));
+            scene.patch("agreed", "a=redacted");
+            scene.patch("overtaken", "a=redacted");
+            scene.replace("", file(4, "agreed,redacted", "overtaken,redacted"));
+            scene.patch("overtaken", "a=newer");
+
+            purge(scene, "purge");
+
+            awaitErased(scene, "secret-");
+        });
+    }
+
+    @Test
+    void clearAndAnotherPurgeEraseTheKeyToo() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(4, "secret-key,1"));
+            scene.delete("secret-key");
+            purge(scene, "first");
+            clear(scene, "secret-key");
+
+            purge(scene, "second");
+
+            awaitErased(scene, "secret-");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 400})
+    void rowsThatAreBroughtBackDuringAPurgeStay(int rows) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", wide(file(rows, "gone,secret", "cleared,1", "patched,2")));
+            List.of("gone", "cleared", "patched").forEach(scene::delete);
+
+            List<String> before = purgeDuring(scene, () -> {
+                clear(scene, "cleared");
+                clear(scene, "patched");
+                scene.patch("patched", "a=3");
+            });
+
+            assertThat(scene.rows()).isEqualTo(before).contains("cleared,1,b", "patched,3,b");
+            awaitErased(scene, "secret");
+            restartAll(scene);
+            assertThat(scene.rows()).isEqualTo(before);
+            assertThat(scene.replace("", wide(file(rows))).previousRows()).isEqualTo(rows + 3);
+        });
+    }
+
+    @Test
+    void rowStaysWhoseClearIsMergedAwayDuringAPurge() {
+        Scene.large(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(4, "cleared,1"));
+            scene.delete("cleared");
+
+            List<String> before = purgeDuring(scene, () -> {
+                clear(scene, "cleared");
+                LastingDeletionsTest.ageAndMerge(scene);
+            });
+
+            assertThat(scene.rows()).isEqualTo(before).contains("cleared,1");
+        });
+    }
+
     @Test
     void editsDuringAPurgeAreKeptAndKeepTheirKeys() {
         Scene.largeForADay(scene -> {
@@ -179,6 +307,30 @@ class PurgesTest {
 
     private static long purge(Scene scene, String key) {
         return scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", key)));
+    }
+
+    /** Makes edits once a purge has written the table anew. Returns the rows just before it commits. */
+    private static List<String> purgeDuring(Scene scene, Runnable edits) {
+        Network.Hold hold = scene.network.holdRequests(
+                message -> message.from().equals("build-2") && message.what().startsWith("Write"));
+        CompletableFuture<Long> purged = scene.cluster
+                .machine("build-2")
+                .serve(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+        scene.cluster.within(60_000, "the purge is ready", () -> hold.count() > 0);
+        edits.run();
+        List<String> rows = scene.rows();
+        hold.release();
+        scene.outside.await(purged);
+        return rows;
+    }
+
+    private static void clear(Scene scene, String key) {
+        scene.send(scene.edit(TABLE, Edit.Op.CLEAR, key));
+    }
+
+    /** With one more column. */
+    private static String[] wide(String[] file) {
+        return Stream.of(file).map(line -> line + ",b").toArray(String[]::new);
     }
 
     private static void delete(Scene scene, String key) {

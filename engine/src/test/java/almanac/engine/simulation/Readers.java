@@ -344,7 +344,10 @@ final class Readers {
         Consumer<Client.Reply<Exported>> check =
                 checking(ledger, mayHaveExpired, all -> checkWhole(ledger, oldest, all));
         return work.client.once("export", cluster.machines, request, check.andThen(reply -> {
-            assertThat(reply.refusal() == null || export.schema == null || work.hasFaults)
+            assertThat(reply.refusal() == null
+                            || export.schema == null
+                            || work.hasFaults
+                            || export.version < ledger.lastPurged().version())
                     .as("an export breaks off")
                     .isTrue();
             assertThat(reply.refusal() != null || asked == null || export.version == version)

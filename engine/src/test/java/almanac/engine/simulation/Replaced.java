@@ -12,52 +12,39 @@ import almanac.reference.Incoming;
 import almanac.reference.Meeting;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** What an upload or a restore makes of a table, by the reference model. */
 final class Replaced {
-    /** If no deletion was forgotten, and if all were that might have been. */
-    final Meeting remembering;
-
-    final Meeting forgetting;
+    final Meeting meeting;
 
     private final Model before;
     private final Model incoming;
     private final Incoming terms;
     private final Predicate<String> named;
-    private final Set<String> forgettable = new TreeSet<>();
 
     /**
      * @param before with its columns renamed
      * @param named the keys that meet their edits
      */
-    Replaced(
-            Model before,
-            Model incoming,
-            Predicate<String> named,
-            long base,
-            Incoming.Way way,
-            Predicate<Edited> mayBeForgotten) {
+    Replaced(Model before, Model incoming, Predicate<String> named, long base, Incoming.Way way) {
         this.before = before;
         this.incoming = incoming;
         this.named = named;
         terms = new Incoming(incoming.columns(), incoming.file()::get, base, way);
-        before.edited().forEach((key, edited) -> {
-            if (named.test(key) && edited.editedAt() <= base && mayBeForgotten.test(edited)) {
-                forgettable.add(key);
-            }
-        });
-        remembering = meet(_ -> false);
-        forgetting = meet(_ -> true);
+        meeting = new Meeting(before.edited(), terms, named);
     }
 
-    /** @param present whether a key has a row afterwards, which tells whether its old deletion was forgotten */
-    Model result(Predicate<String> present) {
-        Map<String, Edited> edited = meet(present).edits();
+    Model result() {
+        Map<String, Edited> edited = new TreeMap<>(meeting.edits());
+        // A restore brings back erased rows as they were, and a merge leaves those of the keys that it doesn't name.
+        incoming.erased()
+                .forEach((key, row) -> edited.computeIfPresent(key, (_, held) -> held.madeOver(row, terms.base())));
+        Map<String, Map<String, String>> erased = new TreeMap<>(before.erased());
+        erased.keySet().removeIf(named);
+        erased.putAll(incoming.erased());
         Map<String, Map<String, String>> rows = new TreeMap<>(incoming.file());
         edited.forEach((key, held) -> rows.compute(key, (_, _) -> held.row()));
         long version = before.version() + 1;
@@ -69,7 +56,8 @@ final class Replaced {
                 incoming.file(),
                 incoming.endsLines(),
                 edited,
-                version);
+                version,
+                erased);
     }
 
     void check(UploadResult result) {
@@ -84,27 +72,17 @@ final class Replaced {
         }
         Map<Count, Long> counts = counts(result.edits());
         for (Count count : Count.values()) {
-            assertThat(counts.get(count))
-                    .as("%s, of %s", count, this)
-                    .isBetween(
-                            (long) forgetting.counted(count).size(),
-                            (long) remembering.counted(count).size()
-                                    + remembering.mayCount(count).size());
+            assertThat(meeting.allows(count, counts.get(count)))
+                    .as("%d for %s, of %s", counts.get(count), count, this)
+                    .isTrue();
         }
     }
 
     /** Of a dry run. */
     void check(Preview preview) {
-        Map<String, Map<String, String>> after = result(_ -> false).rows();
-        FileChanges expected = changes(before.rows(), after);
-        assertThat(List.of(preview.changed(), preview.removed()))
-                .as("changed and removed, of %s", this)
-                .isEqualTo(List.of(expected.changed(), expected.removed()));
-        assertThat(preview.added())
-                .as("added")
-                .isBetween(
-                        expected.added(),
-                        expected.added() + result(_ -> true).rows().size() - after.size());
+        assertThat(new FileChanges(preview.added(), preview.changed(), preview.removed()))
+                .as("the changes, of %s", this)
+                .isEqualTo(changes(before.rows(), result().rows()));
     }
 
     static FileChanges changes(Map<String, Map<String, String>> was, Map<String, Map<String, String>> after) {
@@ -144,13 +122,7 @@ final class Replaced {
 
     @Override
     public String toString() {
-        return remembering + ":\n"
+        return meeting + ":\n"
                 + before.edited().keySet().stream().map(this::explain).collect(Collectors.joining("\n"));
-    }
-
-    private Meeting meet(Predicate<String> forgotten) {
-        Map<String, Edited> edited = new TreeMap<>(before.edited());
-        forgettable.stream().filter(forgotten).forEach(edited::remove);
-        return new Meeting(edited, terms, named);
     }
 }

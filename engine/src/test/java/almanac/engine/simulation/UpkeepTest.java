@@ -151,25 +151,6 @@ class UpkeepTest {
     }
 
     @Test
-    void oldDeletionIsForgottenOnlyIfItHidesNothing() {
-        Scene.large(scene -> {
-            scene.replace("", file(2, "1"));
-            scene.delete("k0");
-            scene.delete("never-there");
-            scene.outside.sleep(2 * SHORT_HISTORY_MILLIS);
-            IntStream.range(0, 30).forEach(row -> scene.put("new" + row, "a=1"));
-            scene.cluster.within(
-                    3000,
-                    "one deletion is left",
-                    () -> scene.snapshot().edits().stream()
-                                    .mapToLong(run -> run.deletes().rows())
-                                    .sum()
-                            == 1);
-            assertThat(scene.rows()).contains("k1,1").doesNotContain("k0,1");
-        });
-    }
-
-    @Test
     void writersWaitWhileMergesAreBehindAndThenGoOn() {
         Scene.large(scene -> {
             scene.replace("", file(1, "1"));
