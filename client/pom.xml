@@ -11,7 +11,6 @@
   <dependencies>
     <dependency><groupId>tools.jackson.core</groupId><artifactId>jackson-databind</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-handler</artifactId></dependency>
-    <dependency><groupId>com.dynatrace.hash4j</groupId><artifactId>hash4j</artifactId><version>0.31.0</version></dependency>
     <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId><version>1.6.0-1</version></dependency>
     <dependency><groupId>com.tallyhook.almanac</groupId><artifactId>almanac-reference</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
@@ -29,10 +28,9 @@
             <goals><goal>shade</goal></goals>
             <configuration>
               <dependencyReducedPomLocation>${project.build.directory}/published-pom.xml</dependencyReducedPomLocation>
-              <artifactSet><includes><include>io.netty:*</include><include>com.dynatrace.hash4j:*</include><include>*.jackson.core:*</include></includes></artifactSet>
+              <artifactSet><includes><include>io.netty:*</include><include>*.jackson.core:*</include></includes></artifactSet>
               <relocations>
                 <relocation><pattern>io.netty</pattern><shadedPattern>almanac.client.shaded.io.netty</shadedPattern></relocation>
-                <relocation><pattern>com.dynatrace</pattern><shadedPattern>almanac.client.shaded.com.dynatrace</shadedPattern></relocation>
                 <relocation><pattern>tools.jackson</pattern><shadedPattern>almanac.client.shaded.tools.jackson</shadedPattern></relocation>
                 <relocation><pattern>com.fasterxml.jackson</pattern><shadedPattern>almanac.client.shaded.com.fasterxml.jackson</shadedPattern></relocation>
               </relocations>

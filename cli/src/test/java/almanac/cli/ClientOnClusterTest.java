@@ -33,6 +33,7 @@ import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
 import almanac.client.WriteOptions;
 import almanac.engine.Role;
+import almanac.reference.Xxh3Twins;
 import almanac.server.config.NodeConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
@@ -128,6 +129,26 @@ class ClientOnClusterTest {
                         .version())
                 .isEqualTo(3);
         assertThat(sentBytes).as("when it is read in another way").hasPositiveValue();
+    }
+
+    @Test
+    void aFileThatWasCraftedToHaveTheLastOnesXxh3IsAnotherFile() {
+        Table table = almanac.table("acme", "crafted");
+        String start = "id,a\ntwin,";
+        String rest = IntStream.range(0, 50_000)
+                .mapToObj(row -> row + "," + "x".repeat(100))
+                .collect(Collectors.joining("\n", "\n", "\n"));
+        String padding = "x".repeat(Xxh3Twins.BYTES - start.length());
+        Csv first = Csv.of(start + padding + Xxh3Twins.FIRST + rest);
+        Csv second = Csv.of(start + padding + Xxh3Twins.SECOND + rest);
+        UploadOptions once = UploadOptions.DEFAULT.idempotencyKey("crafted");
+        table.replace(first, once);
+
+        assertThat(refusal(() -> table.replace(second, once))).isEqualTo("idempotency_key_reused");
+        table.replace(second);
+
+        assertThat(table.rowsAt(2, List.of("twin")).getFirst())
+                .contains(Map.of("id", "twin", "a", padding + Xxh3Twins.SECOND));
     }
 
     @Test

@@ -2,10 +2,10 @@ package almanac.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Optional;
@@ -73,15 +73,16 @@ record KnownFile(String head, String digest) {
         if (!parts.hasNext()) {
             return part.equals(digest);
         }
-        HashStream128 all = Hashing.xxh3_128().hashStream().putBytes(part.getBytes(US_ASCII));
+        MessageDigest all = sha256();
+        all.update(part.getBytes(US_ASCII));
         while (parts.hasNext()) {
-            all.putBytes(digestOf(parts.next().content(), Long.MAX_VALUE).getBytes(US_ASCII));
+            all.update(digestOf(parts.next().content(), Long.MAX_VALUE).getBytes(US_ASCII));
         }
         return text(all).equals(digest);
     }
 
     private static String digestOf(Content content, long maxBytes) throws IOException {
-        HashStream128 hash = Hashing.xxh3_128().hashStream();
+        MessageDigest hash = sha256();
         byte[] bytes = new byte[Content.PIECE_BYTES];
         try (Content.Reading reading = content.open()) {
             long left = maxBytes;
@@ -89,7 +90,7 @@ record KnownFile(String head, String digest) {
                 while (left > 0 && piece.hasRemaining()) {
                     int length = (int) Math.min(left, Math.min(piece.remaining(), bytes.length));
                     piece.get(bytes, 0, length);
-                    hash.putBytes(bytes, 0, length);
+                    hash.update(bytes, 0, length);
                     left -= length;
                 }
             }
@@ -97,7 +98,15 @@ record KnownFile(String head, String digest) {
         return text(hash);
     }
 
-    private static String text(HashStream128 hash) {
-        return HexFormat.of().formatHex(hash.get().toByteArray());
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static String text(MessageDigest hash) {
+        return HexFormat.of().formatHex(hash.digest());
     }
 }

@@ -70,9 +70,18 @@ public final class Cbor {
         return MAPPER.readValue(bytes, start, bytes.length - start, type);
     }
 
-    /** A hash that equal records share. A new field must be left out while null, or a retry across an upgrade gets 422. */
+    /** The bytes that equal records share. A new field must be left out while null, or a retry across an upgrade gets 422. */
+    public static byte[] canonical(Object value) {
+        return MAPPER.writeValueAsBytes(value);
+    }
+
+    /** A hash that equal records share. So may others, if they were crafted to. */
     public static long fingerprint(Object value) {
-        return Hashing.xxh3_64().hashBytesToLong(MAPPER.writeValueAsBytes(value));
+        return fingerprintOf(canonical(value));
+    }
+
+    public static long fingerprintOf(byte[] canonical) {
+        return Hashing.xxh3_64().hashBytesToLong(canonical);
     }
 
     private static <T> SimpleModule binary(Class<T> type, BiConsumer<T, Encoder> encode, Function<Decoder, T> decode) {

@@ -142,7 +142,7 @@ final class Draft {
             }
             outcome = new Outcome.Refused(e.problem());
         }
-        remember(key, new Remembered(request.fingerprint(), outcome));
+        remember(key, new Remembered(request, outcome));
         return outcome;
     }
 
@@ -224,7 +224,7 @@ final class Draft {
             Outcome outcome = remembered.outcome() instanceof Outcome.Ended ended
                     ? ended.moveReport(place)
                     : remembered.outcome();
-            outcomes.add(key, new Remembered(remembered.fingerprint(), outcome).encode(revision));
+            outcomes.add(key, remembered.with(outcome).encode(revision));
         });
         long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
         Snapshot snapshot = table.snapshot().remember(outcomes.toRun(), expiredBefore);

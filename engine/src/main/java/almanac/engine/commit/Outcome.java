@@ -30,9 +30,13 @@ public sealed interface Outcome {
     @JsonTypeName("Opened")
     record Opened(long upload, long base, boolean resumable) implements Outcome {}
 
-    /** @param attempt tells it from a twin under the same key */
+    /**
+     * @param attempt tells it from a twin under the same key
+     * @param digest of its bytes as they were sent. An earlier build stored only their length and CRC, as {@code sum}
+     */
     @JsonTypeName("PartSaved")
-    record PartSaved(long attempt, long rows, long sum) implements Outcome {}
+    record PartSaved(
+            long attempt, long rows, long sum, @Nullable String digest) implements Outcome {}
 
     /**
      * An upload's end.

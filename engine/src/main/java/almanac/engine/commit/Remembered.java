@@ -13,11 +13,28 @@ import almanac.format.Run;
 import almanac.format.Table;
 import almanac.format.Value;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An outcome as a table's runs of outcomes hold it, under an idempotency key or an upload's id. */
-public record Remembered(long fingerprint, Outcome outcome) {
+/**
+ * An outcome as a table's runs of outcomes hold it, under an idempotency key or an upload's id.
+ *
+ * @param digest of its {@link Request}. Null under an upload's id, and where an earlier build stored only the fingerprint
+ */
+public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome outcome) {
+    private static final int IS_COMMITTED = 1;
+    private static final int HAS_DIGEST = 2;
+
+    /** For an upload's id. */
+    Remembered(Outcome outcome) {
+        this(null, 0, outcome);
+    }
+
+    Remembered(Request request, Outcome outcome) {
+        this(request.digest(), request.digest() == null ? request.fingerprint() : 0, outcome);
+    }
+
     /** Eight bytes, so that it is never the hash of an idempotency key. */
     public static Key keyOfUpload(KeyHash hash, long upload) {
         return Key.of(hash, ByteBuffer.allocate(Long.BYTES).putLong(upload).array());
@@ -33,10 +50,12 @@ public record Remembered(long fingerprint, Outcome outcome) {
         Decoder in = new Decoder(value.bytes());
         in.bytes();
         long fingerprint = in.number();
-        Outcome outcome = in.flag()
+        long form = in.number();
+        byte[] digest = (form & HAS_DIGEST) != 0 ? in.bytes() : null;
+        Outcome outcome = (form & IS_COMMITTED) != 0
                 ? new Outcome.Committed(in.number())
                 : Cbor.decode(value.bytes(), in.position(), Outcome.class);
-        return new Remembered(fingerprint, outcome);
+        return new Remembered(digest, fingerprint, outcome);
     }
 
     /** It starts like an {@link Entry}, with the revision by which it expires in place of a version. */
@@ -44,11 +63,15 @@ public record Remembered(long fingerprint, Outcome outcome) {
         Encoder out = new Encoder(32)
                 .number(Encoder.numberBytes(revision))
                 .number(revision)
-                .number(fingerprint);
+                .number(fingerprint)
+                .number((outcome instanceof Outcome.Committed ? IS_COMMITTED : 0) | (digest != null ? HAS_DIGEST : 0));
+        if (digest != null) {
+            out.bytes(digest);
+        }
         if (outcome instanceof Outcome.Committed(long version)) {
-            out.flag(true).number(version);
+            out.number(version);
         } else {
-            Cbor.encode(outcome, out.flag(false));
+            Cbor.encode(outcome, out);
         }
         return new Value(Layer.Kind.INSERTS, out.toBytes());
     }
@@ -61,7 +84,11 @@ public record Remembered(long fingerprint, Outcome outcome) {
             case Outcome.Ended ended -> ended.withoutRows();
             default -> null;
         };
-        return bare == null ? stored : new Remembered(was.fingerprint, bare).encode(revision);
+        return bare == null ? stored : was.with(bare).encode(revision);
+    }
+
+    Remembered with(Outcome other) {
+        return new Remembered(digest, fingerprint, other);
     }
 
     /** Whether the key has its outcome for good. */
@@ -70,8 +97,8 @@ public record Remembered(long fingerprint, Outcome outcome) {
     }
 
     Outcome replayFor(Request request) {
-        return fingerprint == request.fingerprint()
-                ? outcome
-                : new Outcome.Refused(Request.keyReused().problem());
+        boolean isRetry =
+                digest != null ? Arrays.equals(digest, request.digest()) : fingerprint == request.fingerprint();
+        return isRetry ? outcome : new Outcome.Refused(Request.keyReused().problem());
     }
 }

@@ -6,21 +6,29 @@ import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.Sha256;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who asked for a write, and how a retry of it is recognised.
  *
  * @param key a hash of the idempotency key
- * @param fingerprint a hash of what was asked
+ * @param digest a hash of what was asked, which resists collisions. Null in an upload that an earlier build opened
+ * @param fingerprint the hash of it that earlier builds stored with an outcome
  * @param token the id of the writer's token
  */
-public record Request(byte[] key, long fingerprint, String token) {
+public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, String token) {
     private static final int KEY_BYTES = 16;
+    private static final int DIGEST_BYTES = 16;
 
     /** {@code content} is a record that holds all that the request says. */
     public static Request of(Caller caller, Object content) {
         byte[] key = Arrays.copyOf(Sha256.of(caller.idempotencyKey()), KEY_BYTES);
-        return new Request(key, Cbor.fingerprint(content), caller.token());
+        byte[] asked = Cbor.canonical(content);
+        return new Request(
+                key,
+                Arrays.copyOf(Sha256.start().digest(asked), DIGEST_BYTES),
+                Cbor.fingerprintOf(asked),
+                caller.token());
     }
 
     public static AlmanacException keyReused() {

@@ -76,9 +76,9 @@ final class UploadOperations {
             return remember(upload, ended);
         }
         Outcome.Opened opened = record(upload);
-        draft.remember(ownKey, new Remembered(0, opened));
+        draft.remember(ownKey, new Remembered(opened));
         if (asked.bindsKey() && earlier == null) {
-            draft.remember(key, new Remembered(request.fingerprint(), new Outcome.Opened(asked.id(), base, false)));
+            draft.remember(key, new Remembered(request, new Outcome.Opened(asked.id(), base, false)));
         }
         return opened;
     }
@@ -147,18 +147,16 @@ final class UploadOperations {
         draft.transaction().delete(guards.getFirst());
         if (replay != null) {
             // A twin of this upload under the same key got there first.
-            draft.remember(ownKey, new Remembered(0, upload.aborted()));
+            draft.remember(ownKey, new Remembered(upload.aborted()));
             return replay;
         }
         return remember(upload, decide.get());
     }
 
     private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
-        draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(0, ended));
+        draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(ended));
         if (upload.bindsKey() && Upload.bindsKey(ended)) {
-            draft.remember(
-                    draft.keyOf(upload.request()),
-                    new Remembered(upload.request().fingerprint(), ended));
+            draft.remember(draft.keyOf(upload.request()), new Remembered(upload.request(), ended));
         }
         return ended;
     }

@@ -30,8 +30,8 @@ public interface RowParser {
          */
         <T> Reading<T> read(Schema schema, Supplier<Handler<T>> handlers);
 
-        /** Reads to the end without parsing, and returns what {@link Totals#digest} would. */
-        CompletableFuture<String> skip();
+        /** Reads to the end without parsing, and returns the digests of what it read. */
+        CompletableFuture<FileDigests> skip();
 
         /** Stops any reading, which fails its futures. */
         @Override
@@ -56,7 +56,7 @@ public interface RowParser {
 
     /**
      * @param bytes the size of the file, unzipped
-     * @param digest a hash of those bytes, the same however they were cut into pieces
+     * @param digest their SHA-256. In a part that an earlier build saved, it is their XXH3
      * @param head the same hash of their first {@link #HEAD_BYTES}. Null in a part that an earlier release saved
      * @param endsInsideLine whether the file has no final line break, as one that was cut mostly hasn't
      */

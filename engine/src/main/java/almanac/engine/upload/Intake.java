@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.port.Body;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.format.Schema;
 import java.util.List;
@@ -19,7 +20,7 @@ final class Intake implements AutoCloseable {
     private final RowParser.Dialect dialect;
     private @Nullable CompletableFuture<RowParser.Source> source;
     private RowParser.@Nullable Reading<?> reading;
-    private @Nullable CompletableFuture<String> digest;
+    private @Nullable CompletableFuture<FileDigests> digests;
 
     Intake(Node node, RowParser parser, Body body, RowParser.Dialect dialect, int part, long quotaBytes) {
         this.node = node;
@@ -41,8 +42,8 @@ final class Intake implements AutoCloseable {
         return rows;
     }
 
-    /** Reads to the end. A file that can't be read as CSV has the empty digest, which no committed file has. */
-    String digest() {
+    /** Reads to the end. A file that can't be read as CSV has empty digests, which no committed file has. */
+    FileDigests digests() {
         try {
             return node.await(digesting());
         } catch (AlmanacException e) {
@@ -50,14 +51,14 @@ final class Intake implements AutoCloseable {
             if (!e.code().isRefusal() || e.code() == ErrorCode.DIGEST_MISMATCH) {
                 throw e;
             }
-            return "";
+            return new FileDigests("", "");
         }
     }
 
     /** Empty if the file is slow or unreadable. Throws if it was cut short, since no refusal may then bind its key. */
     Optional<String> digestWithin(long millis) {
         return node.scheduler().awaitDone(digesting(), millis)
-                ? Optional.of(digest()).filter(found -> !found.isEmpty())
+                ? Optional.of(digests().sha256()).filter(found -> !found.isEmpty())
                 : Optional.empty();
     }
 
@@ -68,14 +69,15 @@ final class Intake implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<String> digesting() {
-        if (digest == null && reading != null) {
+    /** An earlier build's outcome is met before any rows are read, so only a file that is skipped needs its XXH3. */
+    private CompletableFuture<FileDigests> digesting() {
+        if (digests == null && reading != null) {
             reading.discardRest();
-            digest = reading.end().thenApply(RowParser.Totals::digest);
-        } else if (digest == null) {
-            digest = source().thenCompose(RowParser.Source::skip);
+            digests = reading.end().thenApply(totals -> new FileDigests(totals.digest(), ""));
+        } else if (digests == null) {
+            digests = source().thenCompose(RowParser.Source::skip);
         }
-        return digest;
+        return digests;
     }
 
     private CompletableFuture<RowParser.Source> source() {

@@ -1,18 +1,19 @@
 package almanac.engine.upload;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
+import almanac.engine.Sha256;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.Encoding;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.engine.task.Tasks;
 import almanac.format.Table;
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -39,6 +40,7 @@ public final class LastFiles {
 
         private boolean isOf(Table table) {
             return table.exists()
+                    && !FileDigests.isXxh3(digest)
                     && table.base().version() == baseVersion
                     && table.base().file().rows() == rows;
         }
@@ -95,16 +97,13 @@ public final class LastFiles {
         if (head == null
                 || !upload.options().replaces()
                 || bytes < node.sizes().keyedBytes() / LEAST_SHARE
-                || parts.stream().anyMatch(part -> part.dialect() != first.dialect())) {
+                || parts.stream()
+                        .anyMatch(part -> part.dialect() != first.dialect()
+                                || FileDigests.isXxh3(part.totals().digest()))) {
             return null;
         }
         String digests = parts.stream().map(part -> part.totals().digest()).collect(Collectors.joining());
-        String digest = parts.size() == 1
-                ? digests
-                : HexFormat.of()
-                        .formatHex(Hashing.xxh3_128()
-                                .hashBytesTo128Bits(digests.getBytes(StandardCharsets.US_ASCII))
-                                .toByteArray());
+        String digest = parts.size() == 1 ? digests : HexFormat.of().formatHex(Sha256.of(digests));
         return new Known(head, digest, readingOf(first.dialect(), upload), 0, 0);
     }
 
@@ -131,10 +130,14 @@ public final class LastFiles {
                 || !upload.schemaFor(table, table.schema().columns()).equals(table.schema())
                 || (known.rows() == 0 && !upload.options().allowEmpty())
                 || node.damage().survey(upload.table(), PreviousFile.checkFor(upload)) != null) {
-            throw ErrorCode.FILE_UNKNOWN.because(
-                    "The table's last file is not known to be the one with that digest, read with these options. Send the file.");
+            throw unknown();
         }
         return known;
+    }
+
+    static AlmanacException unknown() {
+        return ErrorCode.FILE_UNKNOWN.because(
+                "The table's last file is not known to be the one with that digest, read with these options. Send the file.");
     }
 
     private static long readingOf(long dialect, Upload upload) {

@@ -92,7 +92,7 @@ public final class PartUploads {
             Outcome outcome = earlier != null
                     ? earlier
                     : savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
-            if (outcome instanceof Outcome.PartSaved saved && saved.sum() == summed.sum()) {
+            if (outcome instanceof Outcome.PartSaved saved && summed.is(saved)) {
                 return saved.rows();
             }
             throw Request.keyReused();
@@ -121,7 +121,7 @@ public final class PartUploads {
             FileRef columns = schema.toFile();
             FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
             Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
-            Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), body.sum());
+            Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), 0, body.digest());
             String name = Part.name(id, number);
             Function<Transaction, Outcome> plan = transaction -> {
                 transaction

@@ -1,15 +1,22 @@
 package almanac.engine.upload;
 
+import almanac.engine.Sha256;
+import almanac.engine.commit.Outcome;
 import almanac.engine.port.Body;
 import almanac.engine.port.Scheduler;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Sums a part's bytes as they were sent, which tells a retry from another part under the same key. */
 final class SummedBody implements Body {
     private final Scheduler scheduler;
     private final Body body;
     private final CRC32C crc = new CRC32C();
+    private final MessageDigest sha256 = Sha256.start();
+    private @Nullable String digest;
     private long length;
     private boolean ended;
 
@@ -23,12 +30,23 @@ final class SummedBody implements Body {
         return scheduler.spawn(this::read);
     }
 
-    /** Reads whatever is left. The length is in the upper half. */
-    long sum() {
+    /** Reads whatever is left. */
+    String digest() {
         while (!ended) {
             read();
         }
-        return length << Integer.SIZE | crc.getValue();
+        if (digest == null) {
+            digest = HexFormat.of().formatHex(sha256.digest());
+        }
+        return digest;
+    }
+
+    /** Whether these are the bytes of a saved part. Reads whatever is left. */
+    boolean is(Outcome.PartSaved saved) {
+        String own = digest();
+        return saved.digest() != null
+                ? own.equals(saved.digest())
+                : saved.sum() == (length << Integer.SIZE | crc.getValue());
     }
 
     private byte[] read() {
@@ -37,6 +55,7 @@ final class SummedBody implements Body {
         ended = piece.length == 0;
         return scheduler.await(scheduler.compute(() -> {
             crc.update(piece);
+            sha256.update(piece);
             return piece;
         }));
     }

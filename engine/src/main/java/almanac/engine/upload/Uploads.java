@@ -17,6 +17,7 @@ import almanac.engine.commit.Request;
 import almanac.engine.history.History;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.RowParser;
 import almanac.engine.rewrite.Replacement;
@@ -74,7 +75,9 @@ public final class Uploads {
                     throw e;
                 }
             });
-            if (end.upload() != draft.id() && end.digest() != null && isOfAnotherFile(end, intake.digest())) {
+            if (end.upload() != draft.id()
+                    && end.digest() != null
+                    && isOfAnotherFile(end, intake.digests().like(end.digest()))) {
                 throw Request.keyReused();
             }
             return end.orThrow();
@@ -96,7 +99,10 @@ public final class Uploads {
             return workflow.stageAndCommit(workflow.repeat(digest, encoding), List.of());
         });
         if (end.upload() != draft.id() && end.digest() != null && isOfAnotherFile(end, digest)) {
-            throw Request.keyReused();
+            // Digests of two kinds say nothing of each other, but the file will.
+            throw FileDigests.isXxh3(digest) == FileDigests.isXxh3(end.digest())
+                    ? Request.keyReused()
+                    : LastFiles.unknown();
         }
         return end.orThrow();
     }

@@ -4,17 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
+import almanac.engine.Sha256;
 import almanac.engine.port.Body;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
 import almanac.format.Cells;
 import almanac.format.Encoder;
-import almanac.format.KeyHash;
 import almanac.format.Records;
 import almanac.format.Schema;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -110,8 +111,8 @@ final class FakeParser implements RowParser {
         }
 
         @Override
-        public CompletableFuture<String> skip() {
-            return life.spawn(this::readToEnd);
+        public CompletableFuture<FileDigests> skip() {
+            return life.spawn(() -> new FileDigests(readToEnd(), ""));
         }
 
         @Override
@@ -149,7 +150,7 @@ final class FakeParser implements RowParser {
 
         private String readToEnd() {
             readWhile(() -> true);
-            return Ids.text(new KeyHash(0).of(text().getBytes(UTF_8)));
+            return HexFormat.of().formatHex(Sha256.of(text()));
         }
 
         private void readWhile(BooleanSupplier wanted) {

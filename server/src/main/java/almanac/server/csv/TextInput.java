@@ -4,21 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.charset.Charset;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the pieces of a body and gives its text as UTF-8, not yet validated, or Parquet as it is. For one thread at a time. */
 public final class TextInput implements AutoCloseable {
     private final @Nullable Unzipper unzipper;
     private final Transcoder transcoder;
-    private final HashStream128 digest = Hashing.xxh3_128().hashStream();
-    private @Nullable String head;
+    private final Digester digester = new Digester();
     private final long limitBytes;
     private final FileFormat format;
     private Slice plain = Slice.EMPTY;
@@ -73,13 +70,7 @@ public final class TextInput implements AutoCloseable {
             throw ErrorCode.TOO_LARGE.because(
                     "The file is over the limit of " + (limitBytes >> 30) + " GiB, unzipped. Split the table.");
         }
-        long beyondHead = bytes - RowParser.Totals.HEAD_BYTES;
-        int rest = head == null && beyondHead >= 0 ? (int) beyondHead : 0;
-        digest.putBytes(next.array(), next.from(), next.length() - rest);
-        if (head == null && beyondHead >= 0) {
-            head = digest();
-            digest.putBytes(next.array(), next.to() - rest, rest);
-        }
+        digester.add(next);
         Slice text =
                 skipping ? Slice.EMPTY : format == FileFormat.PARQUET ? next : transcoder.convert(checked(next), ended);
         if (text.length() > 0) {
@@ -124,11 +115,12 @@ public final class TextInput implements AutoCloseable {
     /** Of the whole file. */
     public RowParser.Totals totals(int part, boolean endsInsideLine) {
         requireWhole(part);
-        return new RowParser.Totals(bytes, digest(), head == null ? digest() : head, endsInsideLine);
+        return new RowParser.Totals(bytes, digests().sha256(), digester.head(), endsInsideLine);
     }
 
-    public String digest() {
-        return HexFormat.of().formatHex(digest.get().toByteArray());
+    /** Once the file has ended. */
+    public FileDigests digests() {
+        return digester.digests();
     }
 
     @Override

@@ -6,6 +6,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
 import almanac.format.Schema;
@@ -112,7 +113,7 @@ final class CsvSource implements RowParser.Source {
     }
 
     @Override
-    public CompletableFuture<String> skip() {
+    public CompletableFuture<FileDigests> skip() {
         SkipPhase skipping = new SkipPhase();
         failOnClose(skipping.result);
         skipping.result.whenComplete((_, _) -> close());
@@ -244,12 +245,12 @@ final class CsvSource implements RowParser.Source {
     }
 
     private final class SkipPhase implements Phase {
-        final CompletableFuture<String> result = new CompletableFuture<>();
+        final CompletableFuture<FileDigests> result = new CompletableFuture<>();
 
         @Override
         public boolean accept(Slice text, boolean last) {
             if (last) {
-                result.complete(input.digest());
+                result.complete(input.digests());
             }
             return !last;
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.FileDigests;
 import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
 import almanac.format.Schema;
@@ -99,14 +100,14 @@ final class ThreadedSource implements RowParser.Source {
     }
 
     @Override
-    public CompletableFuture<String> skip() {
-        CompletableFuture<String> result = new CompletableFuture<>();
+    public CompletableFuture<FileDigests> skip() {
+        CompletableFuture<FileDigests> result = new CompletableFuture<>();
         run(result, () -> {
             input.skipText();
             while (!input.ended()) {
                 nextText();
             }
-            result.complete(input.digest());
+            result.complete(input.digests());
         });
         return result;
     }

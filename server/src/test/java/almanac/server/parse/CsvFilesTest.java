@@ -301,7 +301,7 @@ class CsvFilesTest {
 
     private String skip(Body body, Dialect dialect) {
         try (Source source = parser.open(body, dialect, 1, Long.MAX_VALUE).join()) {
-            return source.skip().join();
+            return source.skip().join().sha256();
         }
     }
 
