@@ -7,12 +7,12 @@ import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.upload.Upload;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
-import almanac.format.FileRef;
 import almanac.format.Key;
 import almanac.format.Run;
 import almanac.format.Snapshot;
@@ -103,16 +103,24 @@ public final class PurgeOperations {
         Base base = new Base(old.version(), old.replacedAt(), content, List.of(), was.version());
         Snapshot snapshot = was.purged(base.encode(), edits, outcomes);
         draft.set(new Table(snapshot, base));
-        List<Long> formerOwners = Stream.concat(before.snapshot().files().stream(), before.base().files().stream())
-                .map(FileRef::address)
-                .flatMap(address -> address instanceof Address.Stored stored && stored.kind() == Address.Kind.RUN
-                        ? Stream.of(stored.owner())
-                        : Stream.empty())
-                .distinct()
-                .toList();
+        Versioned<Erasure> earlier =
+                node.catalog().read(Erasure.FAMILY, draft.name().toString());
         draft.transaction()
                 .replace(
-                        node.catalog().read(Erasure.FAMILY, draft.name().toString()),
-                        new Erasure(draft.tag(), draft.revision(), spared, formerOwners, false));
+                        earlier,
+                        new Erasure(draft.tag(), draft.revision(), spared, ownersOf(before, earlier.value()), false));
+    }
+
+    /** With those that an earlier purge has left for the cleaner, whose record this one replaces. */
+    private static List<Long> ownersOf(Table table, @Nullable Erasure earlier) {
+        Stream<Long> present = Stream.concat(table.snapshot().files().stream(), table.base().files().stream())
+                .flatMap(file ->
+                        file.address() instanceof Address.Stored stored ? Stream.of(stored.owner()) : Stream.empty());
+        Stream<Long> past = table.base().past().stream().flatMap(base -> base.owners().stream());
+        Stream<Long> pending = earlier == null || earlier.isDone() ? Stream.empty() : earlier.formerOwners().stream();
+        return Stream.of(present, past, pending)
+                .flatMap(owners -> owners)
+                .distinct()
+                .toList();
     }
 }

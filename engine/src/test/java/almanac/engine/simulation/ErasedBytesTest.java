@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
 import almanac.engine.Ids;
+import almanac.engine.TableName;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the cleaner leaves in the store once a purge counts as done. */
 class ErasedBytesTest {
+    private static final TableName OTHER = new TableName("other", "stock");
     private static final long MINUTES = 10 * 60_000;
 
     /** A server that keeps objects in a tree of files can't hold {@code a} beside {@code a/b}. */
@@ -53,6 +57,42 @@ class ErasedBytesTest {
             assertThat(scene.cluster.objects.names(first)).singleElement().matches(name -> name.compareTo(nested) > 0);
             restartAll(scene);
             assertThat(scene.rows()).containsExactly("k0,1", "k1,1");
+        });
+    }
+
+    /** The cleaner has never seen the table as it was before these purges. Its files are of two uploads, or of a purge. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgedFilesGoThoughAnotherTablesSnapshotIsLost(boolean wasPurgedBefore) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(20, "1"));
+            scene.replace("", file(20, "2"));
+            if (wasPurgedBefore) {
+                scene.delete("k0");
+                purge(scene, "earlier");
+                awaitDone(scene);
+            }
+            List<String> erased = scene.cluster.objects.names("base/");
+            scene.send(scene.upload(OTHER, "", file(20, "1")));
+            List<String> suspects = scene.cluster.objects.names("base/").stream()
+                    .filter(name -> !erased.contains(name))
+                    .toList();
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list " + ObjectNames.PACKS));
+            for (String key : List.of("k1", "k2")) {
+                scene.delete(key);
+                purge(scene, key);
+            }
+            scene.cluster.objects.lose(
+                    scene.cluster.pointers.get(Pointer.FAMILY, OTHER.toString()).snapshot());
+            restartAll(scene);
+            cleaning.stop();
+            awaitDone(scene);
+
+            assertThat(scene.cluster.objects.names("base/"))
+                    .containsAll(suspects)
+                    .doesNotContainAnyElementsOf(erased);
+            assertThat(scene.rows()).contains("k3,2").doesNotContain("k1,2", "k2,2");
         });
     }
 
