@@ -34,3 +34,5 @@ One more round for the builder when such a clear comes late. The message that co
 `PurgesTest.rowsThatAreBroughtBackDuringAPurgeStay`, which failed before the fix, and `rowStaysWhoseClearIsMergedAwayDuringAPurge`.
 The simulation had no purges at all. `SimulationTest.promisesHoldUnderPurges` now has them race edits, clears and uploads, under faults and with a copy held back.
 The checker's purges raced only puts of new keys. They now race clears and patches, may freeze a copy throughout, and are followed by a merge.
+
+The simulation also showed that paging through the current version gets 410 if a purge lands meanwhile. A cursor names a place in the row files that the purge erases, so that stays, and the guide now says so.

@@ -13,7 +13,6 @@ import almanac.format.MergeCursor;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
-import almanac.format.Snapshot;
 import almanac.format.Table;
 import almanac.format.Value;
 import java.util.Arrays;
@@ -45,12 +44,12 @@ final class RemnantWriter {
             return;
         }
         node.catalog().sync();
-        Snapshot now = node.table(name).snapshot();
-        Run successor = now.edits().stream()
+        Table now = node.table(name);
+        Run successor = now.snapshot().edits().stream()
                 .filter(run -> contentOf(run).equals(contentOf(output)))
                 .findFirst()
                 .orElse(null);
-        Set<Long> named = now.files().stream()
+        Set<Long> named = Stream.concat(now.snapshot().files().stream(), now.base().files().stream())
                 .flatMap(file ->
                         file.address() instanceof Address.Stored object ? Stream.of(object.owner()) : Stream.empty())
                 .collect(Collectors.toSet());

@@ -326,7 +326,14 @@ final class Readers {
             }
             return all;
         };
-        return read("pages", ledger, latest, request, all -> checkWhole(ledger, latest, all));
+        int firstStep = ledger.lastStep();
+        // A cursor names a place in the row files, and a purge erases those.
+        BooleanSupplier mayHaveExpired = () -> ledger.mayHaveExpired(latest) || ledger.purgedStep > firstStep;
+        return work.client.once(
+                "pages",
+                cluster.machines,
+                request,
+                checking(ledger, mayHaveExpired, all -> checkWhole(ledger, latest, all)));
     }
 
     private CompletableFuture<?> export(Ledger ledger) {
@@ -340,14 +347,16 @@ final class Readers {
             return new Exported(export.schema, export.version, export.rows);
         };
         // An export that has begun holds a pin, which it loses only if the cleaner can't reach its node.
-        BooleanSupplier mayHaveExpired = () -> ledger.mayHaveExpired(oldest);
+        // A purge cuts it off too.
+        int firstStep = ledger.lastStep();
+        BooleanSupplier mayHaveExpired = () -> ledger.mayHaveExpired(oldest) || ledger.purgedStep > firstStep;
         Consumer<Client.Reply<Exported>> check =
                 checking(ledger, mayHaveExpired, all -> checkWhole(ledger, oldest, all));
         return work.client.once("export", cluster.machines, request, check.andThen(reply -> {
             assertThat(reply.refusal() == null
                             || export.schema == null
                             || work.hasFaults
-                            || export.version < ledger.lastPurged().version())
+                            || ledger.purgedStep > firstStep)
                     .as("an export breaks off")
                     .isTrue();
             assertThat(reply.refusal() != null || asked == null || export.version == version)

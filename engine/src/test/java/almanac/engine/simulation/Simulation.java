@@ -37,6 +37,15 @@ final class Simulation {
         });
     }
 
+    /** Such a story with one more client, which purges. Every other one has nightly files. */
+    static void runWithPurges(long seed, Map<String, Integer> tally) {
+        World.run(seed, outside -> {
+            Simulation story = new Simulation(outside, seed % 8 != 0, seed % 3 == 0, seed % 2 == 1, tally);
+            story.keepBusy(1, 1000, new Purger(story.work)::step);
+            story.play();
+        });
+    }
+
     private static Settings settings(Dice dice, boolean isNightly) {
         int inlineBytes = isNightly ? dice.oneOf(100, 600) : dice.oneOf(24, 100, 600, 256 << 10);
         Settings.Sizes sizes = new Settings.Sizes(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,10 +50,21 @@ class SimulationTest {
         assertThat(tally).as("what the clients met").containsKeys("replace ok", "edit ok", "answer fresh");
     }
 
+    @Test
+    void promisesHoldUnderPurges() {
+        Map<String, Integer> tally = new TreeMap<>();
+        play(System.getProperty("simulation.seeds", "0-7"), seed -> Simulation.runWithPurges(seed, tally));
+        assertThat(tally).as("what the clients met").containsKeys("purge ok", "purge conflict", "replace ok");
+        assertThat(tally.get("erased rows")).isPositive();
+    }
+
     private static void play(String seeds, StoryKeys keys, Map<String, Integer> tally) {
+        play(seeds, seed -> Simulation.run(seed, keys, tally));
+    }
+
+    private static void play(String seeds, LongConsumer story) {
         List<Long> ends = Stream.of(seeds.split("-")).map(Long::valueOf).toList();
-        assertAll(LongStream.rangeClosed(ends.getFirst(), ends.getLast())
-                .mapToObj(seed -> () -> Simulation.run(seed, keys, tally)));
+        assertAll(LongStream.rangeClosed(ends.getFirst(), ends.getLast()).mapToObj(seed -> () -> story.accept(seed)));
     }
 
     /** Any change to the engine changes what a seed meets, so this plays on until the stories have reached all of it. */
