@@ -2,6 +2,7 @@ package almanac.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -36,25 +37,35 @@ public record KeyKind(List<Integer> columns, Match match) {
     }
 
     /**
-     * Writes the stored form of a row's key, or returns false if it is not a valid one.
+     * Writes the stored form of a row's key. Returns the longer of that form and the key as it is spelled, in bytes, or 0 if
+     * it is not a valid one.
      *
      * @param places for each key column, its index in {@code starts} and {@code lengths}
      */
-    public boolean write(byte[] text, int[] starts, int[] lengths, int[] places, Encoder out) {
+    public int write(byte[] text, int[] starts, int[] lengths, int[] places, Encoder out) {
         int start = out.size();
         if (places.length == 1) {
-            return write(text, starts[places[0]], starts[places[0]] + lengths[places[0]], out);
+            int from = starts[places[0]];
+            return write(text, from, from + lengths[places[0]], out)
+                    ? Math.max(lengths[places[0]], out.size() - start)
+                    : 0;
         }
         for (int index = 0; index < places.length; index++) {
             int from = starts[places[index]];
             KeyLine.writeCell(index == 0, text, from, from + lengths[places[index]], out);
         }
+        int spelledBytes = out.size() - start;
         fold(out, start);
-        return out.size() - start >= places.length;
+        return spelledBytes >= places.length ? Math.max(spelledBytes, out.size() - start) : 0;
     }
 
     /** The stored form of the key with these cells, or null if it is not a valid one. */
     public byte @Nullable [] stored(List<String> cells) {
+        return stored(cells, Integer.MAX_VALUE);
+    }
+
+    /** The same, where a valid key has at most so many bytes, both as it is spelled and as it is stored. */
+    public byte @Nullable [] stored(List<String> cells, int mostBytes) {
         Encoder text = new Encoder();
         int[] starts = new int[cells.size()];
         int[] lengths = new int[starts.length];
@@ -67,9 +78,8 @@ public record KeyKind(List<Integer> columns, Match match) {
             text.raw(bytes, 0, bytes.length);
         }
         Encoder out = new Encoder();
-        return cells.size() == columns.size() && write(text.array(), starts, lengths, places, out)
-                ? out.toBytes()
-                : null;
+        int bytes = cells.size() == columns.size() ? write(text.array(), starts, lengths, places, out) : 0;
+        return bytes > 0 && bytes <= mostBytes ? out.toBytes() : null;
     }
 
     /** The cells of a key as a user wrote it. There are none if it is not a line of CSV. */
@@ -85,17 +95,36 @@ public record KeyKind(List<Integer> columns, Match match) {
         for (int index = 0; index < ends.length; index++) {
             int from = keys.start(index);
             int to = keys.ends()[index];
-            if (columns.size() == 1 || KeyLine.isBare(keys.bytes(), from, to)) {
-                write(keys.bytes(), from, to, out);
-            } else {
-                byte[] key = stored(cellsOf(new String(keys.bytes(), from, to - from, UTF_8)));
-                if (key != null) {
-                    out.raw(key, 0, key.length);
-                }
+            if (isText(keys.bytes(), from, to)) {
+                writeAsked(keys.bytes(), from, to, out);
             }
             ends[index] = out.size();
         }
         return new Keys(out.array(), ends);
+    }
+
+    private void writeAsked(byte[] text, int from, int to, Encoder out) {
+        if (columns.size() == 1 || KeyLine.isBare(text, from, to)) {
+            write(text, from, to, out);
+            return;
+        }
+        byte[] key = stored(cellsOf(new String(text, from, to - from, UTF_8)));
+        if (key != null) {
+            out.raw(key, 0, key.length);
+        }
+    }
+
+    /** Decoding would turn other bytes into U+FFFD, which a row's key may have. */
+    private static boolean isText(byte[] text, int from, int to) {
+        int all = 0;
+        for (int at = from; at < to; at++) {
+            all |= text[at];
+        }
+        if (all >= 0) {
+            return true;
+        }
+        byte[] again = new String(text, from, to - from, UTF_8).getBytes(UTF_8);
+        return Arrays.equals(again, 0, again.length, text, from, to);
     }
 
     private boolean write(byte[] text, int from, int to, Encoder out) {

@@ -47,6 +47,21 @@ public final class RowFile {
         }
     }
 
+    /** Each of the frames by itself. It unpacks them, to count their rows. */
+    public static List<Frames> apart(Frames all) {
+        List<Frames> each = new ArrayList<>();
+        for (byte[] frame : all.frames()) {
+            readFrames(frame, 0, frame.length, records -> {
+                int rows = 0;
+                while (records.next()) {
+                    rows++;
+                }
+                each.add(new Frames(List.of(frame), rows, recordBytes(frame, 0)));
+            });
+        }
+        return each;
+    }
+
     /** Packs records. One thread at a time. */
     public static final class Packer {
         private final List<byte[]> frames = new ArrayList<>();

@@ -1,5 +1,6 @@
 package almanac.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,6 +134,18 @@ class KeyKindTest {
             }
             assertThat(either.find(Keys.of(asked), rows.bytes().length - 1)).isNull();
         }
+    }
+
+    @Test
+    void bytesThatAreNotTextFindNoOtherKey() {
+        byte[] latin1 = "m\u00fcller".getBytes(ISO_8859_1);
+        byte[] quoted = "\"m\u00fcller\",x".getBytes(ISO_8859_1);
+        KeyKind anyCase = new KeyKind(List.of(0), KeyKind.Match.IGNORE_CASE);
+        KeyKind twoColumns = new KeyKind(List.of(0, 1), KeyKind.Match.EXACT);
+
+        assertThat(anyCase.stored(Keys.of(1, _ -> latin1)).length(0)).isZero();
+        assertThat(twoColumns.stored(Keys.of(1, _ -> quoted)).length(0)).isZero();
+        assertThat(anyCase.stored(Keys.of(List.of("m\ufffdller"))).length(0)).isEqualTo(8);
     }
 
     private static String text(BigInteger address, int bytes) throws UnknownHostException {

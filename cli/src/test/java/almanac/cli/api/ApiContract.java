@@ -65,6 +65,19 @@ abstract class ApiContract {
         return export.text().lines().skip(1).sorted().toList();
     }
 
+    /** Of a node's budget. From the status, since the metric is sampled. */
+    long usedBytes(String node) {
+        return via(node)
+                .as(admin.token())
+                .get("/v1/status")
+                .ok()
+                .required("nodes")
+                .valueStream()
+                .filter(each -> each.required("id").asString().equals(node))
+                .mapToLong(each -> each.at("/budget/used_bytes").asLong(0))
+                .sum();
+    }
+
     /** Checks some of an object's fields. */
     static void assertHas(JsonNode actual, String fields) {
         Http.json(fields)

@@ -185,19 +185,6 @@ class HeavyUseTest extends ApiContract {
         }
     }
 
-    /** From the status, since the metric is sampled. */
-    private long usedBytes(String node) {
-        return via(node)
-                .as(admin.token())
-                .get("/v1/status")
-                .ok()
-                .required("nodes")
-                .valueStream()
-                .filter(each -> each.required("id").asString().equals(node))
-                .mapToLong(each -> each.at("/budget/used_bytes").asLong(0))
-                .sum();
-    }
-
     private void signal(String name, String node) throws Exception {
         long id = cluster.nodes.process(node).orElseThrow().pid();
         assertThat(new ProcessBuilder("bash", "-c", "kill -" + name + " " + id)

@@ -13,6 +13,15 @@ class KeyKindsTest extends ApiContract {
     private static final String PORTS = "name,port,proto\nhttps,443,tcp\nquic,443,udp\nodd,\"1,2\",tcp\nany,,icmp\n";
 
     @Test
+    void keyThatIsTooLongAsSpelledIsRefusedThoughItFoldsToLess() {
+        assertThat(replace("match=ignore_case", "k,v\n" + "ſ".repeat(1100) + ",1\n")
+                        .fails(400, "invalid_csv")
+                        .toString())
+                .contains("2048 bytes");
+        replace("match=ignore_case", "k,v\n" + "ſ".repeat(1024) + ",1\n").ok();
+    }
+
+    @Test
     void severalColumnsAreOneLineOfCsvInTheKeysOrder() {
         assertHas(http.post(table + "/replace?key=proto&key=port", PORTS).ok(), "{'key':['proto','port'],'rows':4}");
 

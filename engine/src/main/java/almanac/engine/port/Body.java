@@ -21,6 +21,9 @@ public interface Body {
         return Optional.empty();
     }
 
+    /** Tells of more text that the reader has unzipped from it, and may be holding. Throws 429 if there is no room. */
+    default void unzipped(int bytes) {}
+
     static Body of(byte[] file) {
         Iterator<byte[]> pieces = List.of(file).iterator();
         return () -> CompletableFuture.completedFuture(pieces.hasNext() ? pieces.next() : new byte[0]);

@@ -55,11 +55,16 @@ final class RowFileWriter implements AutoCloseable {
         heldBackBytes = heldBackBytes == 0 ? 0 : bytes;
     }
 
-    /** Waits while the store is behind. */
+    /** Waits while the store is behind. Frames stay together, unless they could overfill a file that is nearly full. */
     void add(RowFile.Frames frames) {
-        if (frames.rows() > 0) {
-            gathered.add(frames);
-            count(frames, 1);
+        List<RowFile.Frames> pieces = frames.recordBytes() <= RowFile.MAX_RECORD_BYTES - fileBytes
+                ? List.of(frames)
+                : scheduler.await(scheduler.compute(() -> RowFile.apart(frames)));
+        for (RowFile.Frames piece : pieces) {
+            if (piece.rows() > 0) {
+                gathered.add(piece);
+                count(piece, 1);
+            }
         }
         saveWhatIsDue();
     }

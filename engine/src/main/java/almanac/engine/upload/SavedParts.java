@@ -15,6 +15,7 @@ import almanac.engine.rewrite.Replacement;
 import almanac.engine.task.Tasks;
 import almanac.format.Cells;
 import almanac.format.FileRef;
+import almanac.format.KeyKind;
 import almanac.format.RowFile;
 import almanac.format.Schema;
 import almanac.format.Table;
@@ -22,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers the parts of an upload whose commit was accepted, all in the columns that part 1 gives the table. */
 final class SavedParts {
@@ -101,7 +101,7 @@ final class SavedParts {
                             List<String> row = from.row(new String(at.key(), UTF_8), Cells.decode(at.value()));
                             List<String> moved =
                                     Arrays.stream(places).mapToObj(row::get).toList();
-                            packer.add(checkedKey(to.storedKeyOf(moved), to, number), Cells.encode(to.cellsOf(moved)));
+                            packer.add(checkedKey(moved, to, number), Cells.encode(to.cellsOf(moved)));
                         }
                     });
                     return packer.take();
@@ -111,7 +111,11 @@ final class SavedParts {
         }
     }
 
-    private static byte[] checkedKey(byte @Nullable [] key, Schema schema, int number) {
+    private static byte[] checkedKey(List<String> row, Schema schema, int number) {
+        KeyKind kind = schema.kind();
+        byte[] key = kind == null
+                ? schema.storedKeyOf(row)
+                : kind.stored(kind.columns().stream().map(row::get).toList(), Limits.KEY_BYTES);
         if (key == null || key.length == 0 || key.length > Limits.KEY_BYTES) {
             throw ErrorCode.INVALID_CSV
                     .because("Part " + number + ": a key (column " + KeyChoice.describe(schema)

@@ -63,11 +63,17 @@ final class SmallFiles {
         Schema schema = draft.schemaFor(table, header);
         RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(null));
         List<RowFile.Frames> frames = new ArrayList<>();
+        // A few bytes of Parquet or JSON Lines can hold any amount of rows.
+        long leftBytes = Math.min(roomBytes, node.sizes().keyedBytes());
         for (var next = node.await(reading.next()); next.isPresent(); next = node.await(reading.next())) {
             frames.add(next.get().value().fresh());
+            leftBytes -= frames.getLast().recordBytes();
+            if (leftBytes < 0) {
+                return null;
+            }
         }
         FileRef rows = RowFile.seal(frames);
-        if (rows.rows() == 0 || rows.recordBytes() > node.sizes().keyedBytes()) {
+        if (rows.rows() == 0) {
             return null;
         }
         RowParser.Totals totals = node.await(reading.end());

@@ -30,6 +30,11 @@ final class SummedBody implements Body {
         return scheduler.spawn(this::read);
     }
 
+    @Override
+    public void unzipped(int bytes) {
+        body.unzipped(bytes);
+    }
+
     /** Reads whatever is left. */
     String digest() {
         while (!ended) {

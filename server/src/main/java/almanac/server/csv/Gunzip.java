@@ -1,5 +1,6 @@
 package almanac.server.csv;
 
+import java.util.Arrays;
 import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
@@ -46,23 +47,30 @@ final class Gunzip implements Unzipper {
         input = Slice.of(piece);
     }
 
-    /** All that precedes a flaw comes out before it. */
+    /** All that precedes a flaw comes out before it. Short members share an array, of which at least half is used. */
     @Override
     public Slice poll() {
-        while (!damaged) {
+        byte[] output = new byte[Math.clamp(8L * input.length(), 1 << 10, OUTPUT_BYTES)];
+        int length = 0;
+        while (!damaged && length < output.length) {
             if (field == Field.DATA) {
-                Slice output = inflate();
-                if (output.length() > 0 || (field == Field.DATA && !damaged)) {
-                    return output;
+                int inflated = inflate(output, length);
+                length += inflated;
+                if (inflated == 0 && field == Field.DATA) {
+                    break;
                 }
             } else if (input.length() == 0) {
-                return Slice.EMPTY;
+                break;
             } else {
                 frame(input.array()[input.from()] & 0xff);
                 input = input.after(1);
             }
         }
-        throw new CsvFault(0, "the body is not valid gzip. Zip the file again, or leave out Content-Encoding: gzip.");
+        if (damaged && length == 0) {
+            throw new CsvFault(
+                    0, "the body is not valid gzip. Zip the file again, or leave out Content-Encoding: gzip.");
+        }
+        return new Slice(length < output.length / 2 ? Arrays.copyOf(output, length) : output, 0, length);
     }
 
     @Override
@@ -77,12 +85,11 @@ final class Gunzip implements Unzipper {
         inflater.end();
     }
 
-    private Slice inflate() {
-        byte[] output = new byte[Math.clamp(8L * input.length(), 1 << 10, OUTPUT_BYTES)];
+    private int inflate(byte[] output, int at) {
         long writtenBefore = inflater.getBytesWritten();
         inflater.setInput(input.array(), input.from(), input.length());
         try {
-            inflater.inflate(output);
+            inflater.inflate(output, at, output.length - at);
         } catch (DataFormatException e) {
             damaged = true;
         }
@@ -90,11 +97,11 @@ final class Gunzip implements Unzipper {
         input = input.after(input.length() - inflater.getRemaining());
         // Or it would keep the whole piece alive while the sender stalls.
         inflater.setInput(Slice.EMPTY.array());
-        checksum.update(output, 0, length);
+        checksum.update(output, at, length);
         if (inflater.finished()) {
             advance();
         }
-        return new Slice(output, 0, length);
+        return length;
     }
 
     private void frame(int next) {

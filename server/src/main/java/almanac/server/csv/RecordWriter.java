@@ -84,15 +84,18 @@ public final class RecordWriter {
         return position + length;
     }
 
+    /** Returns its bytes, or those of a spelling that is over the limit, by which no lookup could ask for it. */
     private int storeKey(KeyKind kind, byte[] text) {
         storedKey.clear();
-        return kind.write(text, starts, lengths, places.key(), storedKey) ? storedKey.size() : 0;
+        int longestForm = kind.write(text, starts, lengths, places.key(), storedKey);
+        return longestForm == 0 || longestForm > Limits.KEY_BYTES ? longestForm : storedKey.size();
     }
 
     private String flaw(byte[] text) {
         if (keyBytes > 0) {
             return keyBytes > Limits.KEY_BYTES
-                    ? "the key is over the limit of " + Limits.KEY_BYTES + " bytes. Shorten it."
+                    ? "the key is over the limit of " + Limits.KEY_BYTES
+                            + " bytes, as it is spelled or in its stored form. Shorten it."
                     : RecordScanner.ROW_TOO_LONG;
         }
         List<String> names =

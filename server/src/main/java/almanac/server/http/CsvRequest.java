@@ -47,7 +47,8 @@ public final class CsvRequest {
         Executor workers = exchange.capacity.workers();
         if (compression != Encoding.Compression.ZSTD) {
             BodyDigests digests = BodyDigests.of(headers);
-            return CheckedBody.of(braids.bodyOf(exchange), digests, workers);
+            Body sent = CheckedBody.of(braids.bodyOf(exchange), digests, workers);
+            return compression == Encoding.Compression.GZIP ? new GzipBody(sent, exchange) : sent;
         }
         BodyDigests asSent = BodyDigests.of(headers, BodyDigests.AS_SENT);
         BodyDigests ofFile = BodyDigests.of(headers, List.of(BodyDigests.UNENCODED));

@@ -29,13 +29,14 @@ final class StatedSizes {
                 };
     }
 
+    /** Cuts off what a writer put after the values. {@code values} counts the nulls too. */
     static void checkValues(Encoding encoding, ByteBuffer page, int values) throws IOException {
         ByteBufferInputStream in = ByteBufferInputStream.wrap(page);
         switch (encoding) {
             case RLE -> checkRuns(in.slice(BytesUtils.readIntLittleEndian(in)), 1, values);
             case RLE_DICTIONARY, PLAIN_DICTIONARY -> {
                 int width = in.available() == 0 ? 0 : in.read();
-                checkRuns(in.slice(in.available()), width, values);
+                page.limit(page.limit() - paddingAfterRuns(in.slice(in.available()), width, values));
             }
             case DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY -> checkDeltas(page, values);
             case DELTA_BYTE_ARRAY -> {
@@ -51,17 +52,27 @@ final class StatedSizes {
         }
     }
 
-    /** For the hybrid of run lengths and bit packing. A run of no values would make the decoder repeat its last. */
+    /** For the hybrid of run lengths and bit packing. */
     static void checkRuns(ByteBuffer runs, int width, int values) throws IOException {
+        require(paddingAfterRuns(runs, width, values) == 0);
+    }
+
+    /** The bytes from the first run of no values on. The decoder must not see those, or it would repeat its last value. */
+    private static int paddingAfterRuns(ByteBuffer runs, int width, int values) throws IOException {
         ByteBufferInputStream in = ByteBufferInputStream.wrap(runs);
         for (long seen = 0; seen < values && in.available() > 0; ) {
+            int left = in.available();
             int header = BytesUtils.readUnsignedVarInt(in);
+            if (header == 0) {
+                return left;
+            }
             long count = Integer.toUnsignedLong(header) >>> 1;
             boolean isPacked = (header & 1) == 1;
             require(count > 0 && (!isPacked || 8 * count <= Math.min(values, 8L * runs.remaining()) + SLACK_VALUES));
             seen += isPacked ? 8 * count : count;
             in.skipFully(Math.min(in.available(), isPacked ? count * width : Math.ceilDiv(width, 8)));
         }
+        return 0;
     }
 
     /** Returns how many values there are. */

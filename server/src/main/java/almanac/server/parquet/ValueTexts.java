@@ -174,13 +174,13 @@ final class ValueTexts {
         return text.append(date.getYear() > 0 ? "" : " (BC)");
     }
 
-    private static String clock(StringBuilder text, long ticks, long perSecond, boolean isUtc) {
-        long seconds = ticks / perSecond;
-        padded(text, seconds / 3600, 2);
+    static String clock(StringBuilder text, long ticks, long perSecond, boolean isUtc) {
+        long seconds = Math.abs(ticks / perSecond);
+        padded(text.append(ticks < 0 ? "-" : ""), seconds / 3600, 2);
         padded(text.append(':'), seconds / 60 % 60, 2);
         padded(text.append(':'), seconds % 60, 2);
         if (ticks % perSecond != 0) {
-            padded(text.append('.'), ticks % perSecond * (NANOS / perSecond), 9);
+            padded(text.append('.'), Math.abs(ticks % perSecond) * (NANOS / perSecond), 9);
             while (text.charAt(text.length() - 1) == '0') {
                 text.setLength(text.length() - 1);
             }

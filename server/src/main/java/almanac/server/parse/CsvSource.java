@@ -160,6 +160,7 @@ final class CsvSource implements RowParser.Source {
         // The header is looked for in a little text, so that an open source holds no copy of a whole piece.
         Slice text = input.poll(phase instanceof HeaderPhase ? 16 << 10 : memory.chunkBytes());
         if (text != null) {
+            body.unzipped(text.length());
             small &= input.bytes() <= TextMemory.SMALL_UPLOAD_BYTES;
             deliver(phase, text);
             return;

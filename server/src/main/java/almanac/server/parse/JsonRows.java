@@ -25,6 +25,8 @@ import tools.jackson.core.json.JsonReadFeature;
 final class JsonRows implements RowSource {
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            // Ordinary names can share a hash. Each chunk has a table of its own, so they slow only their file.
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
             // Python writes NaN and Infinity unless it is told not to.
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -49,7 +51,7 @@ final class JsonRows implements RowSource {
     /** The text holds whole lines. */
     JsonRows(Places places, byte[] text, int length) {
         this.text = text;
-        json = JSON.createParser(ObjectReadContext.empty(), text, 0, length);
+        json = parserOf(text, length);
         names = places.names();
         row = new RowText(places);
         namedIn = new int[names.size()];
@@ -59,7 +61,7 @@ final class JsonRows implements RowSource {
     static List<String> fieldsOf(byte[] text, int length) {
         Map<String, String> fields = new LinkedHashMap<>();
         int linesBefore = 0;
-        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), text, 0, length)) {
+        try (JsonParser json = parserOf(text, length)) {
             try {
                 while (fields.size() <= Limits.COLUMNS && json.nextToken() != null) {
                     linesBefore = startOfRow(json);
@@ -156,6 +158,11 @@ final class JsonRows implements RowSource {
         }
         namedIn[column] = rows;
         return column;
+    }
+
+    /** A factory remembers the names that its parsers met, which must not pile up. */
+    private static JsonParser parserOf(byte[] text, int length) {
+        return JSON.copy().createParser(ObjectReadContext.empty(), text, 0, length);
     }
 
     /** Returns the lines before it. */

@@ -130,6 +130,7 @@ final class ThreadedSource implements RowParser.Source {
             checkOpen();
             Slice text = input.poll(memory.chunkBytes());
             if (text != null) {
+                body.unzipped(text.length());
                 return text;
             }
             byte[] piece = await(nextPiece == null ? body.next() : nextPiece);

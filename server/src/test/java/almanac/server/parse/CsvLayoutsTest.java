@@ -14,6 +14,7 @@ import almanac.engine.port.RowParser.Dialect;
 import almanac.engine.upload.Duplicates;
 import almanac.format.Cells;
 import almanac.format.Schema;
+import almanac.reference.KnownBug;
 import almanac.server.csv.CsvExport;
 import almanac.server.http.CsvRequest;
 import almanac.server.parse.Uploads.Table;
@@ -276,6 +277,14 @@ class CsvLayoutsTest {
         byte[] rows = CsvExport.rows(schema, List.of(row.getFirst().getBytes(UTF_8)), List.of(Cells.encode(cells)));
         assertThat(read((new String(CsvExport.header(schema), UTF_8) + new String(rows, UTF_8)).getBytes(UTF_8), "", 9))
                 .isEqualTo(new Table(columns, Map.of(row.getFirst(), cells)));
+    }
+
+    /** Each is also an ordinary file: one with a header, joined shards, and a report. */
+    @ParameterizedTest
+    @KnownBug("files-known-15")
+    @ValueSource(strings = {"alice\nbob\ncarol\n", "k,v\ncat,cats\ndog,dogs\nk,v\n", "cc,os\n--,--\nde,bsd\nfr,aix\n"})
+    void fileOfThreeRowsKeepsThemAll(String file) {
+        assertThat(read(file.getBytes(UTF_8), "", 1000).rows()).hasSize(3);
     }
 
     @Test

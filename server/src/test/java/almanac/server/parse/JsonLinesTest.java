@@ -5,7 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.port.Body;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.Encoding;
 import almanac.engine.port.FileFormat;
+import almanac.engine.port.RowParser.Dialect;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -99,6 +107,36 @@ class JsonLinesTest {
         assertThat(Uploads.refusal(() -> parse(MANY_LINES + "{'id':'" + "x".repeat(9 << 20), null)))
                 .hasMessageContaining("Line " + (MANY + 1) + ": the line is over the limit");
         assertThat(Uploads.refusal(() -> parse("\n", null)).code()).isEqualTo(ErrorCode.EMPTY_UPLOAD);
+    }
+
+    @Test
+    void gzipMemberForEachLineTakesNoMoreMemoryThanItsText() {
+        byte[][] lines = IntStream.range(0, 10_000)
+                .mapToObj(row -> ("{\"id\":\"k" + row + "\"}\n").getBytes(UTF_8))
+                .toArray(byte[][]::new);
+        Body body = Uploads.body(Uploads.gzip(lines), () -> 256 << 10);
+        Dialect zipped = new Dialect(
+                new Encoding(Encoding.Compression.GZIP, null, FileFormat.JSONL), null, CsvLayout.UNSTATED, false);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getTotalThreadAllocatedBytes();
+
+        assertThat(Uploads.parse(parser, body, zipped, 1).rows()).hasSize(lines.length);
+        assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(200L << 20);
+    }
+
+    @Test
+    void nestedNamesThatHashAlikeAreRead() {
+        List<String> codes = List.of("_ams", "_fra", "_lhr", "_jfk", "_sin", "_syd");
+        Random random = new Random(1);
+        String file = IntStream.range(0, 3000)
+                .mapToObj(row -> {
+                    List<String> route = new ArrayList<>(codes);
+                    Collections.shuffle(route, random);
+                    return "{'id':'k" + row + "','v':{'availability" + String.join("", route) + "':1}}\n";
+                })
+                .collect(Collectors.joining());
+
+        assertThat(parse(file, null).rows()).hasSize(3000);
     }
 
     private Uploads.Parsed parse(String file, String columns) {

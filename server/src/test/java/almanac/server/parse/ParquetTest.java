@@ -8,6 +8,7 @@ import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
 import almanac.format.Cells;
 import almanac.format.Schema;
+import almanac.reference.KnownBug;
 import almanac.server.parquet.ParquetExport;
 import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayInputStream;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The files come from {@code parquet/make.py}. */
+/** The files come from {@code parquet/make.py}, but for two: fastparquet's of a data frame, and DuckDB's of one odd row. */
 class ParquetTest {
     private static final RowParser.Dialect PARQUET = Uploads.dialect(FileFormat.PARQUET, null);
     private static final int MEMORY_BYTES = 16 << 20;
@@ -50,10 +51,25 @@ class ParquetTest {
     }
 
     @Test
+    @KnownBug("files-9")
+    void oddNumbersAreSpelledAsDuckDbSpellsThem() throws IOException {
+        assertThat(parse(file("duckdb-spellings.parquet")).rows())
+                .containsExactly(List.of("a", ".075", "764394432.0", "5e-324"));
+    }
+
+    @Test
     void oldTimestampsAreRead() throws IOException {
         assertThat(parse(file("arrow-int96.parquet")).rows())
                 .isEqualTo(expected().stream()
                         .map(row -> List.of(row.get(0), row.get(13)))
+                        .toList());
+    }
+
+    @Test
+    void zerosAfterAPageWithNullsAreNotTakenForDamage() throws IOException {
+        assertThat(parse(file("fastparquet-categories.parquet")).rows())
+                .isEqualTo(IntStream.range(0, 20)
+                        .mapToObj(row -> List.of(Integer.toString(row), row % 2 == 0 ? "a" : ""))
                         .toList());
     }
 
