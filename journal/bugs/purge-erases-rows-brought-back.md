@@ -36,3 +36,4 @@ The simulation had no purges at all. `SimulationTest.promisesHoldUnderPurges` no
 The checker's purges raced only puts of new keys. They now race clears and patches, may freeze a copy throughout, and are followed by a merge.
 
 The simulation also showed that paging through the current version gets 410 if a purge lands meanwhile. A cursor names a place in the row files that the purge erases, so that stays, and the guide now says so.
+With the putting back taken out, two of the simulation's eight stories fail. The new checker fails the build from before the fix in 26 of 92 checks of two purges, and passed five purges after it.

@@ -37,7 +37,7 @@ final class HeldEdits {
     /** The listing names no version, so it may be of any since the step at which it was asked for. */
     static void check(Ledger ledger, int firstStep, boolean onlyClashes, List<Reads.HeldEdit> listed) {
         List<List<String>> differences = ledger.since(firstStep)
-                .map(table -> differences(ledger, table, onlyClashes, listed))
+                .map(table -> differences(ledger, firstStep, table, onlyClashes, listed))
                 .toList();
         assertThat(Collections.min(differences, Comparator.comparingInt(List::size)))
                 .as("what is wrong with the held edits of %s", ledger.name)
@@ -45,13 +45,13 @@ final class HeldEdits {
     }
 
     private static List<String> differences(
-            Ledger ledger, Model table, boolean onlyClashes, List<Reads.HeldEdit> listed) {
+            Ledger ledger, int firstStep, Model table, boolean onlyClashes, List<Reads.HeldEdit> listed) {
         Map<String, Edited> missing = new TreeMap<>(table.edited());
         missing.values().removeIf(edited -> !edited.isHeld() || (onlyClashes && !edited.clashes()));
         List<String> differences = new ArrayList<>();
         for (Reads.HeldEdit edit : listed) {
             Edited expected = missing.remove(edit.key());
-            if (expected == null || !matches(table, edit, expected)) {
+            if (expected == null || !matches(table, edit, expected) || !hasFileRow(ledger, firstStep, table, edit)) {
                 differences.add(edit + " at version " + table.version() + story(ledger, table, edit.key()));
             }
         }
@@ -72,11 +72,17 @@ final class HeldEdits {
                 + table.edited().get(key);
     }
 
+    /** A purge between two pages takes rows out of the file, under the same version. */
+    private static boolean hasFileRow(Ledger ledger, int firstStep, Model table, Reads.HeldEdit edit) {
+        return ledger.since(firstStep)
+                .filter(state -> state.version() == table.version())
+                .anyMatch(state -> Objects.equals(
+                        Model.fold(edit.fileRow()),
+                        state.withKey(edit.key(), state.file().get(edit.key()))));
+    }
+
     private static boolean matches(Model table, Reads.HeldEdit edit, Edited expected) {
         return Objects.equals(Model.fold(edit.row()), table.withKey(edit.key(), expected.row()))
-                && Objects.equals(
-                        Model.fold(edit.fileRow()),
-                        table.withKey(edit.key(), table.file().get(edit.key())))
                 && edit.columns().stream().map(Schema::fold).sorted().toList().equals(List.copyOf(expected.columns()))
                 && edit.clash() == expected.clashes()
                 && edit.version() == expected.editedAt();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /** A client that purges tables, while deleted rows are brought back and a copy falls behind. */
 final class Purger {
@@ -26,11 +27,16 @@ final class Purger {
 
     void step() {
         Ledger ledger = work.anyTable();
+        List<String> deleted = ledger.now().file().keySet().stream()
+                .filter(_ -> dice.chance(0.1))
+                .limit(4)
+                .toList();
+        deleted.forEach(key -> cluster.outside.awaitDone(edit(ledger, Edit.Op.DELETE, key), 200));
+        deleted.stream()
+                .filter(_ -> dice.chance(0.5))
+                .forEach(key -> cluster.outside.after(100 * dice.spread(300), () -> edit(ledger, Edit.Op.CLEAR, key)));
         int firstStep = ledger.lastStep();
         Model before = ledger.now();
-        before.file().keySet().stream()
-                .filter(key -> !before.rows().containsKey(key) && dice.chance(0.3))
-                .forEach(key -> cluster.outside.after(1000 * dice.spread(100), () -> clear(ledger, key)));
         if (work.hasFaults && dice.chance(0.5)) {
             holdCopyBack();
         }
@@ -52,10 +58,9 @@ final class Purger {
                 });
     }
 
-    private void clear(Ledger ledger, String key) {
-        Ask ask = work.auditor.ask(
-                ledger, new Batch(List.of(new Batch.Step(Edit.of(Edit.Op.CLEAR, key, Map.of()), null))));
-        work.client.once(
+    private CompletableFuture<?> edit(Ledger ledger, Edit.Op op, String key) {
+        Ask ask = work.auditor.ask(ledger, new Batch(List.of(new Batch.Step(Edit.of(op, key, Map.of()), null))));
+        return work.client.once(
                 "edit " + ask.caller.token(),
                 cluster.machines,
                 engine -> Scene.edit(engine, ask.table(), ask.caller, ((Batch) ask.intent).edits()),
