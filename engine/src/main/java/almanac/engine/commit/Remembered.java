@@ -82,6 +82,8 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         Outcome bare = switch (was.outcome) {
             case Outcome.Refused(Problem problem) -> new Outcome.Refused(problem.withoutTexts());
             case Outcome.Ended ended -> ended.withoutRows();
+            case Outcome.Opened opened
+            when opened.refusal() != null -> opened.refused(opened.refusal().withoutRows());
             default -> null;
         };
         return bare == null ? stored : was.with(bare).encode(revision);
@@ -96,9 +98,25 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         return !(outcome instanceof Outcome.Opened opened) || opened.resumable();
     }
 
+    /**
+     * What an upload in one request gets in place of a new decision, or null. A file that was refused is judged anew only
+     * under the same key and columns, where only a mended one can pass.
+     */
+    @Nullable
+    Outcome replayForUpload(Request request, Table table) {
+        if (isFinal()) {
+            return replayFor(request);
+        }
+        return outcome instanceof Outcome.Opened opened && table.base().version() > opened.base() && isOf(request)
+                ? opened.refusal()
+                : null;
+    }
+
+    private boolean isOf(Request request) {
+        return digest != null ? Arrays.equals(digest, request.digest()) : fingerprint == request.fingerprint();
+    }
+
     Outcome replayFor(Request request) {
-        boolean isRetry =
-                digest != null ? Arrays.equals(digest, request.digest()) : fingerprint == request.fingerprint();
-        return isRetry ? outcome : new Outcome.Refused(Request.keyReused().problem());
+        return isOf(request) ? outcome : new Outcome.Refused(Request.keyReused().problem());
     }
 }

@@ -60,8 +60,9 @@ final class UploadOperations {
         Key ownKey = Remembered.keyOfUpload(draft.hash(), asked.id());
         draft.readOutcomes(List.of(key, ownKey));
         Remembered earlier = draft.outcome(key);
-        if (earlier != null && earlier.isFinal()) {
-            return earlier.replayFor(request);
+        Outcome replay = earlier == null ? null : earlier.replayForUpload(request, table);
+        if (replay != null) {
+            return replay;
         }
         Remembered own = draft.outcome(ownKey);
         if (own != null) {
@@ -137,7 +138,7 @@ final class UploadOperations {
         draft.readOutcomes(List.of(ownKey, key));
         Remembered own = draft.outcome(ownKey);
         Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
-        Outcome replay = bound != null && bound.isFinal() ? bound.replayFor(upload.request()) : null;
+        Outcome replay = bound == null ? null : bound.replayForUpload(upload.request(), table);
         if (own != null && own.outcome() instanceof Outcome.Ended ended) {
             return replay != null ? replay : ended;
         }
@@ -155,8 +156,14 @@ final class UploadOperations {
 
     private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
         draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(ended));
+        Key key = draft.keyOf(upload.request());
         if (upload.bindsKey() && Upload.bindsKey(ended)) {
-            draft.remember(draft.keyOf(upload.request()), new Remembered(upload.request(), ended));
+            draft.remember(key, new Remembered(upload.request(), ended));
+        } else if (upload.bindsKey() && Upload.isFaultOfFile(ended)) {
+            Remembered bound = draft.outcome(key);
+            if (bound != null && bound.outcome() instanceof Outcome.Opened opened) {
+                draft.remember(key, new Remembered(upload.request(), opened.refused(ended)));
+            }
         }
         return ended;
     }

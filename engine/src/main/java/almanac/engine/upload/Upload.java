@@ -119,6 +119,22 @@ public record Upload(
                 };
     }
 
+    /** Whether an end blames the file. The same file might pass under another key column, or other columns. */
+    public static boolean isFaultOfFile(Outcome.Ended end) {
+        Problem problem = end.problem();
+        return problem != null
+                && switch (problem.code()) {
+                    case INVALID_CSV,
+                            INVALID_FILE,
+                            INVALID_REQUEST,
+                            UNKNOWN_COLUMN,
+                            DUPLICATE_KEY,
+                            ROW_COUNT_MISMATCH,
+                            TOO_LARGE -> true;
+                    default -> false;
+                };
+    }
+
     public boolean resumable() {
         return kind == Kind.IN_PARTS;
     }

@@ -37,6 +37,20 @@ class EarlyUploadsTest {
         });
     }
 
+    @Test
+    void refusalThatRestedOnTheKeyColumnStaysTheOutcome() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            Ask ask = scene.upload(TABLE, "", "host,port", "web,80", "web,443");
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> scene.send(ask));
+            create(scene, "port", "host");
+
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> scene.send(ask));
+
+            assertThat(scene.rows()).isEmpty();
+        });
+    }
+
     /** Its key is the first column. */
     private static void create(Scene scene, String... columns) {
         scene.call(engine -> engine.tables()
