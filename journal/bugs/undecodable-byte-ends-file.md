@@ -19,7 +19,7 @@ The transcoder ends the text at a flaw with a byte that no row may hold, and cou
 
 `TextInput.totals`, without which no file ends, now refuses a text that stopped at a flaw, and names its line. The command line's splitter and the search for the header ask too.
 
-Decoding on past the flaw would have accepted such files, as UTF-8 ones are. It was dropped: a decoder of several bytes may swallow the line break after a bad byte, and the next row with it.
+In a charset of one byte for each character the text now goes on after the flaw, so the file is read whole, as a UTF-8 one is. A decoder of several bytes may swallow the line break after a bad byte, and the next row with it, so those files are refused. The first fix refused both kinds, and files-1's script, which wants all the rows, stayed WRONG.
 
 ## Cost
 
@@ -27,4 +27,4 @@ One more pass over text that is not UTF-8, to count its lines. Not measured.
 
 ## Test
 
-`CsvLayoutsTest.bytesThatAreNotTextNeverEndAFileAsIfWhole` and `SplitterTest.bytesThatAreNotTextInACommentNeverEndAFileAsIfWhole`. Both failed before the fix.
+`CsvLayoutsTest.bytesThatAreNotTextNeverEndAFileAsIfWhole` and `SplitterTest.bytesThatAreNotTextInACommentNeverEndAFileAsIfWhole`. Both failed before the fix, when they used windows-1252; they now use Shift JIS. `byteThatAOneByteCharsetLacksCostsOnlyALineThatIsLeftOutAnyway` has the other case.

@@ -163,6 +163,36 @@ export function typing() {
     assert.deepEqual(await storedRows(), HOSTS.replace("gold", "tin").split("\n").slice(1, -1));
   });
 
+  it("undoes no earlier edit while a later one is being saved", async () => {
+    await openTable();
+    await cell("gold").click();
+    await press(..."tin", "Enter");
+    await see("Saved as version 2");
+    let release = () => {};
+    const released = new Promise((resolve) => {
+      release = () => resolve(null);
+    });
+    await page.route(/\/row\?key=web-2$/, (route) => released.then(() => route.continue()));
+    await cell("silver").click();
+    await press(..."oops", "Enter", "Control+z");
+    release();
+    await see("Saved as version 3");
+    await press("Control+z");
+    await cell("silver").waitFor();
+    assert.deepEqual(await storedRows(), HOSTS.replace("gold", "tin").split("\n").slice(1, -1));
+  });
+
+  it("takes no keys that were meant for cells as the answer to a question", async () => {
+    await openTable();
+    await cell("core").first().dblclick();
+    await colleagueSets("web-1", { team: "theirs" });
+    await press(..."ops", "Tab");
+    await see("Someone changed this cell");
+    await press(..."Paris", "Tab", ..."New", "Space", ..."York", "Tab", "x", "Enter");
+    await button("Keep theirs").click({ timeout: 10_000 });
+    assert.equal((await storedRows())[0], "web-1,theirs,gold");
+  });
+
   it("says that a column is gone if it is renamed under an edit", async () => {
     await openTable();
     await typeInto("gold", "mine");

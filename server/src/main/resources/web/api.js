@@ -1,6 +1,6 @@
 // Requests to the HTTP API. A write keeps one idempotency key through all its attempts.
 
-import { confirm, toast } from "./dialogs.js";
+import { interrupt, toast } from "./dialogs.js";
 import { element, messageOf } from "./dom.js";
 import { guardAgainstLeaving } from "./leaving.js";
 import { endIfSignedOut, endSession, session } from "./session.js";
@@ -193,8 +193,8 @@ export async function persist(attempt) {
 
 /** @param {unknown} error */
 function wantsToGoOn(error) {
-  return confirm(
-    { title: "Still no outcome", accept: "Keep trying", decline: "Stop trying", unasked: true },
+  return interrupt(
+    { title: "Still no outcome", accept: "Keep trying", decline: "Stop trying" },
     element("p", {}, messageOf(error)),
     element("p", {}, "Your change may or may not be saved. Trying again is safe: it can't be applied twice."),
   );

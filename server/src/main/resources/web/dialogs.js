@@ -1,6 +1,7 @@
 // Modal dialogs and toasts.
 
 import { button, element, errorNote, field, fill, form, messageOf } from "./dom.js";
+import { pauseInTyping, STILL_MILLIS } from "./timing.js";
 
 const TOAST_MILLIS = 8000;
 
@@ -36,6 +37,7 @@ export function inform(title, ...content) {
  * @property {string} [decline]
  * @property {boolean} [danger]
  * @property {boolean} [unasked] it may open under the user's typing, so neither Enter nor a space may answer it
+ * @property {number} [deafMillis] for how long it takes no keys at all
  * @property {() => Promise<unknown>} [action] runs on accepting; if it fails, the dialog stays and shows why
  */
 
@@ -44,7 +46,7 @@ export function inform(title, ...content) {
  * @param {...Content} content
  * @returns {Promise<boolean>} whether it was accepted
  */
-export function confirm({ title, accept, decline = "Cancel", danger, unasked, action }, ...content) {
+export function confirm({ title, accept, decline = "Cancel", danger, unasked, deafMillis = 0, action }, ...content) {
   const problem = element("div");
   const yes = element("button", danger ? "danger" : "primary", accept);
   const no = button(decline, () => dialog.close());
@@ -65,10 +67,28 @@ export function confirm({ title, accept, decline = "Cancel", danger, unasked, ac
   const dialog = openDialog(title, form(submit, "stack", ...content, problem, element("div", "actions end", no, yes)));
   const focusFirst = () => (dialog.querySelector("input") ?? (unasked ? dialog : yes)).focus();
   focusFirst();
+  const hearsAt = performance.now() + deafMillis;
+  dialog.onkeydown = (event) => {
+    const isText = unasked && /^\S$/u.test(event.key) && !event.ctrlKey && !event.metaKey;
+    if (!isText && performance.now() >= hearsAt) return;
+    // Text is meant for a cell, and so is the Enter or the space that follows it.
+    event.preventDefault();
+    focusFirst();
+  };
   dialog.oncancel = (event) => {
     if (yes.disabled) event.preventDefault();
   };
   return new Promise((resolve) => dialog.addEventListener("close", () => resolve(dialog.returnValue === "accepted")));
+}
+
+/**
+ * For a question that a reply brings up, when the user may have gone on typing.
+ * @param {Question} question
+ * @param {...Content} content
+ */
+export async function interrupt(question, ...content) {
+  await pauseInTyping();
+  return confirm({ ...question, unasked: true, deafMillis: STILL_MILLIS }, ...content);
 }
 
 /**

@@ -3,7 +3,7 @@
 
 import { hasCode, persist, readTagged } from "./api.js";
 import { changesTable } from "./changes.js";
-import { confirm } from "./dialogs.js";
+import { interrupt } from "./dialogs.js";
 import { element } from "./dom.js";
 import { brief, cellOf } from "./format.js";
 import { isOwnRow } from "./keys.js";
@@ -59,9 +59,8 @@ export function saveCell(table, key, seen, column, value) {
         title: "Someone deleted this row",
         accept: "Add it back",
         decline: "Leave it deleted",
-        unasked: true,
       };
-      if (!(await confirm(question, changesTable([{ key, before: null, after: body }])))) return null;
+      if (!(await interrupt(question, changesTable([{ key, before: null, after: body }])))) return null;
       const version = await table.commit("PUT", ROW, { query: { key }, body, headers });
       return { version, replaced: before, wasHeld: true };
     }
@@ -91,8 +90,8 @@ function prefersOwn(key, column, before, theirs, own) {
     element("dt", {}, label),
     element("dd", {}, value),
   ]);
-  return confirm(
-    { title: "Someone changed this cell", accept: "Save mine", decline: "Keep theirs", unasked: true },
+  return interrupt(
+    { title: "Someone changed this cell", accept: "Save mine", decline: "Keep theirs" },
     element(
       "p",
       {},
@@ -113,8 +112,8 @@ function prefersOwn(key, column, before, theirs, own) {
  */
 export function addRow(table, key, row) {
   return onCurrentRow(table, key, async (existing, headers) => {
-    const question = { title: "That key already has a row", accept: "Replace it", danger: true, unasked: true };
-    if (existing && !(await confirm(question, changesTable([{ key, before: existing, after: row }])))) return null;
+    const question = { title: "That key already has a row", accept: "Replace it", danger: true };
+    if (existing && !(await interrupt(question, changesTable([{ key, before: existing, after: row }])))) return null;
     return table.commit("PUT", ROW, { query: { key }, body: row, headers });
   });
 }
@@ -134,9 +133,8 @@ export function deleteRow(table, key, seen) {
       accept: "Delete it anyway",
       decline: "Keep it",
       danger: true,
-      unasked: true,
     };
-    if (changed && !(await confirm(question, changesTable([{ key, before: seen, after: row }])))) return null;
+    if (changed && !(await interrupt(question, changesTable([{ key, before: seen, after: row }])))) return null;
     const held = await heldColumns(table, key, row);
     return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, held };
   });

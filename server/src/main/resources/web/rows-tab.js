@@ -1,7 +1,7 @@
 // The Rows tab: joins the grid to the table's pages and to its edits.
 
 import { changesTable } from "./changes.js";
-import { confirm, toast, toastError } from "./dialogs.js";
+import { confirm, dropUndo, toast, toastError } from "./dialogs.js";
 import { button, element, emptyState, errorNote, fill, form, messageOf } from "./dom.js";
 import { draftRow } from "./draft-row.js";
 import { brief, cellsOf } from "./format.js";
@@ -34,6 +34,8 @@ class RowsTab {
   #waitingLoads = 0;
   /** In turn, so that the user's quick edits of one row don't conflict with each other. */
   #writes = inTurn();
+  /** Only the last edit to begin may be undone: Ctrl+Z means that one, even while it is being saved. */
+  #editsBegun = 0;
   /** @type {import("./row-pages.js").Screen | null} */
   #screen = null;
   /** @type {import("./row-pages.js").Screen | null} the one whose edited cells are marked */
@@ -185,6 +187,8 @@ class RowsTab {
    * @param {() => Promise<Result>} edit
    */
   async #write(what, edit) {
+    this.#editsBegun++;
+    dropUndo();
     const result = await guardAgainstLeaving(this.#writes(edit)).catch((error) =>
       toastError(`Couldn't ${what}. ${messageOf(error)}`),
     );
@@ -202,6 +206,7 @@ class RowsTab {
    */
   async #save(key, seen, column, value, save = () => saveCell(this.#table, key, seen, column, value)) {
     this.#pages.keep(key);
+    const turn = this.#editsBegun + 1;
     const saved = await this.#write(`save “${brief(value)}”`, save);
     if (!saved) return;
     const edited = { ...seen, [column]: value };
@@ -211,7 +216,8 @@ class RowsTab {
         ? { version, replaced: value, wasHeld: true }
         : saveCell(this.#table, key, edited, column, saved.replaced);
     };
-    toast(`Saved as version ${saved.version}`, () => this.#save(key, edited, column, saved.replaced, takeBack));
+    const undo = () => this.#save(key, edited, column, saved.replaced, takeBack);
+    toast(`Saved as version ${saved.version}`, turn === this.#editsBegun ? undo : undefined);
   }
 
   /**
@@ -221,12 +227,13 @@ class RowsTab {
   async #remove(key, seen) {
     const question = { title: "Delete this row?", accept: "Delete", danger: true, unasked: true };
     if (!(await confirm(question, changesTable([{ key, before: seen, after: null }])))) return;
+    const turn = this.#editsBegun + 1;
     const deleted = await this.#write(`delete ${brief(key)}`, () => deleteRow(this.#table, key, seen));
     if (!deleted) return;
     const { version, row, held } = deleted;
     const takeBack = async () =>
       (held && (await undoDeletion(this.#table, key, cellsOf(row, held), version))) ?? addRow(this.#table, key, row);
-    toast(`Deleted in version ${version}`, () => this.#insert(key, takeBack));
+    toast(`Deleted in version ${version}`, turn === this.#editsBegun ? () => this.#insert(key, takeBack) : undefined);
   }
 
   /** @param {string} key */

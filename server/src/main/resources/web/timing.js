@@ -19,6 +19,22 @@ export async function poll(task, gapMillis, signal) {
   }
 }
 
+/** A pause in typing that is long enough to have noticed a question. */
+export const STILL_MILLIS = 800;
+
+let typedAt = -Infinity;
+addEventListener(
+  "keydown",
+  () => {
+    typedAt = performance.now();
+  },
+  true,
+);
+
+export async function pauseInTyping() {
+  while (performance.now() < typedAt + STILL_MILLIS) await pause(typedAt + STILL_MILLIS - performance.now());
+}
+
 /** Makes a function that runs the tasks given to it one after another. */
 export function inTurn() {
   /** @type {Promise<unknown>} */

@@ -51,6 +51,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
     List<String> jvmOptions(ClusterConfig cluster, NodeConfig node) {
         List<String> added = addedOptions(node);
         List<String> options = new ArrayList<>(EVERY_NODE);
+        if (mayCrashInEscapeAnalysis(Runtime.version())) {
+            options.add("-XX:-DoEscapeAnalysis");
+        }
         long heapMegabytes = heapMegabytes(node, neighbours(cluster, node));
         options.add("-Xmx" + heapMegabytes + "m");
         options.add("-XX:MaxDirectMemorySize=" + Math.max(heapMegabytes, 1024) + "m");
@@ -70,6 +73,11 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         }
         options.addAll(added);
         return options;
+    }
+
+    /** JDK-8376104 ends the process while it splits the memory of an object that doesn't escape. */
+    static boolean mayCrashInEscapeAnalysis(Runtime.Version java) {
+        return (java.feature() == 25 && java.update() < 4) || (java.feature() == 26 && java.update() < 2);
     }
 
     private boolean isCrowded(ClusterConfig cluster, NodeConfig node) {

@@ -9,6 +9,7 @@ import almanac.client.Almanac;
 import almanac.client.ClientOptions;
 import almanac.client.Table;
 import almanac.client.WriteOptions;
+import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpClient;
@@ -98,6 +99,18 @@ class ProxyTest extends ApiContract {
                 prices.delete(key);
             }
             assertNothingElseChanged();
+        }
+    }
+
+    @Test
+    @KnownBug("guards-known32")
+    void deletionOfARowByItsPathDropsNoTableBehindAProxyThatNormalisesPaths(@TempDir Path folder) throws Exception {
+        try (Nginx nginx = Nginx.before(http.node(), folder, site -> site.replace("//almanac;", "//almanac/;"));
+                HttpClient client =
+                        HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
+            new Http(nginx.url(), http.token(), Map.of()).send(client, "DELETE", table + CLIMBING, noBody());
+
+            assertThat(http.get(tenant + "/tables/js").status()).isEqualTo(200);
         }
     }
 

@@ -38,6 +38,15 @@ class NodeLaunchTest {
     }
 
     @Test
+    void escapeAnalysisIsOffWhereItCanCrashANode() {
+        assertThat(Stream.of("25", "25.0.3", "25.0.4", "26.0.1", "26.0.2", "27")
+                        .filter(java -> NodeLaunch.mayCrashInEscapeAnalysis(Runtime.Version.parse(java))))
+                .containsExactly("25", "25.0.3", "26.0.1");
+        assertThat(command(new NodeLaunch(32, 64 << 10, Map.of()), "serve-1").contains("-XX:-DoEscapeAnalysis"))
+                .isEqualTo(NodeLaunch.mayCrashInEscapeAnalysis(Runtime.version()));
+    }
+
+    @Test
     void theOperatorsOptionsWin() {
         NodeLaunch launch = new NodeLaunch(
                 32,

@@ -94,9 +94,8 @@ class SplitterTest {
 
     @Test
     void bytesThatAreNotTextInACommentNeverEndAFileAsIfWhole() {
-        byte[] file = ("k,v\n" + "a,1\n".repeat(30_000) + "# \235\nb,2\n").getBytes(ISO_8859_1);
-        Dialect dialect =
-                CsvRequest.dialect(Map.of("comment", "#", "charset", "windows-1252"), Encoding.Compression.NONE);
+        byte[] file = ("k,v\n" + "a,1\n".repeat(30_000) + "# \377\nb,2\n").getBytes(ISO_8859_1);
+        Dialect dialect = CsvRequest.dialect(Map.of("comment", "#", "charset", "shift_jis"), Encoding.Compression.NONE);
         assertThatThrownBy(() -> {
                     try (Splitter splitter = new Splitter(new ByteArrayInputStream(file), dialect, PART_BYTES)) {
                         while (splitter.next() != null) {}

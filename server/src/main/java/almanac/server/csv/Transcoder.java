@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_32BE;
 import static java.nio.charset.StandardCharsets.UTF_32LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.format.Encoder;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.Charset;
@@ -70,16 +71,27 @@ final class Transcoder {
     private Slice decode(CharsetDecoder with, Slice input, boolean last) {
         ByteBuffer bytes = ByteBuffer.wrap(input.array(), input.from(), input.length());
         CharBuffer chars = CharBuffer.allocate((int) Math.ceil(with.maxCharsPerByte()) * input.length() + 2);
-        flawed = with.decode(bytes, chars, last).isError();
-        Slice text = Slice.of(chars.flip().toString().getBytes(UTF_8));
-        for (byte next : text.array()) {
-            lineBreaks += next == '\r' || (next == '\n' && !afterCarriageReturn) ? 1 : 0;
-            afterCarriageReturn = next == '\r';
-        }
-        if (flawed) {
-            return text.followedBy(Slice.of(NOT_TEXT));
+        Encoder text = new Encoder(input.length());
+        for (boolean more = true; more; ) {
+            more = with.decode(bytes, chars.clear(), last).isError();
+            byte[] sound = chars.flip().toString().getBytes(UTF_8);
+            text.raw(sound, 0, sound.length).raw(NOT_TEXT, 0, more ? 1 : 0);
+            for (byte next : sound) {
+                lineBreaks += next == '\r' || (next == '\n' && !afterCarriageReturn) ? 1 : 0;
+                afterCarriageReturn = next == '\r';
+            }
+            if (more && !isOneByteEach(with.charset())) {
+                flawed = true;
+                break;
+            }
+            bytes.position(bytes.position() + (more ? 1 : 0));
         }
         undecoded = Slice.of(Arrays.copyOfRange(input.array(), bytes.position(), input.to()));
-        return text;
+        return new Slice(text.array(), 0, text.size());
+    }
+
+    /** Only then is it sure where the text goes on after a flaw. Another decoder might swallow the next line break. */
+    private static boolean isOneByteEach(Charset charset) {
+        return charset.canEncode() && charset.newEncoder().maxBytesPerChar() == 1;
     }
 }

@@ -5,12 +5,9 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What a node needs of its process. It is proven at the start, and not hours later by the first large upload. */
 final class Needs {
-    private static final Logger LOG = LoggerFactory.getLogger(Needs.class);
     private static final long LEAST_DESCRIPTORS = 1024;
     private static final String MORE_DESCRIPTORS = "Raise the limit with ulimit -n, or LimitNOFILE under systemd.";
 
@@ -42,10 +39,10 @@ final class Needs {
     }
 
     /**
-     * The library is unpacked into the temporary folder or, where that may not hold programs, into the node's. A cluster
-     * that doesn't compress needs it only for files from a time when it did.
+     * The library is unpacked into the temporary folder or, where that may not hold programs, into the node's. Row files
+     * and uploads need it whatever the settings.
      */
-    static void proveZstd(Path nodeFolder, boolean compresses) {
+    static void proveZstd(Path nodeFolder) {
         try {
             Native.load();
         } catch (LinkageError inTemporaryFolder) {
@@ -54,14 +51,11 @@ final class Needs {
             try {
                 Native.load();
             } catch (LinkageError e) {
-                String message = "zstd's native library can't be loaded from the temporary folder or from " + nodeFolder
+                throw new UnmetNeedException("zstd's native library can't be loaded from the temporary folder or from "
+                        + nodeFolder
                         + " ("
                         + String.valueOf(e.getMessage()).lines().findFirst().orElse("")
-                        + "). Make one of them writable, and mount it without noexec.";
-                if (compresses) {
-                    throw new UnmetNeedException(message);
-                }
-                LOG.warn("Compressed files can't be read: {}", message);
+                        + "). Make one of them writable, and mount it without noexec.");
             }
         }
     }

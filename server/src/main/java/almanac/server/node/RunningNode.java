@@ -83,7 +83,7 @@ public final class RunningNode implements AutoCloseable {
         Witness witness = new Witness(self.has(Role.STORE) ? folder.resolve("store") : folder);
         network.speakFor(witness::eraId);
         CompressingStore store = ObjectStores.open(cluster, network, scheduler.troubles());
-        Needs.proveZstd(folder, store.compresses());
+        Needs.proveZstd(folder);
         Vertx peerLoop = PeerNetwork.eventLoops(1);
         Witnesses witnesses = new Witnesses(network, peerLoop);
         Inquest inquest = new Inquest(

@@ -20,7 +20,7 @@ class NeedsTest {
 
     /** A process of its own, since a native library is loaded only once. */
     public static void main(String[] arguments) {
-        Needs.proveZstd(Path.of(arguments[0]), true);
+        Needs.proveZstd(Path.of(arguments[0]));
         System.out.println(Frames.compress(new byte[1000]).length < 1000 ? "compressed" : "as it was");
     }
 

@@ -201,12 +201,12 @@ class CsvLayoutsTest {
 
     static Stream<Arguments> undecodable() {
         return Stream.of(
-                arguments("k,v\na,1\n# \235\nb,2\n", "comment=#", 3),
-                arguments("k,v\r\n" + "a,1\r\n".repeat(50_000) + "#\235\r\nb,2\r\n", "comment=#", 50_002),
-                arguments("#\r#\235\nk,v\na,1\n", "comment=#", 2),
-                arguments("Prices \235\nk,v\na,1\n", "skip_lines=1", 1),
-                arguments("Prices \235\na,1\n", "skip_lines=1&columns=k,v", 1),
-                arguments("k,v\na,\"two\nlines \235\"\nb,2\n", "comment=#", 2));
+                arguments("k,v\na,1\n# \377\nb,2\n", "comment=#", 3),
+                arguments("k,v\r\n" + "a,1\r\n".repeat(50_000) + "#\377\r\nb,2\r\n", "comment=#", 50_002),
+                arguments("#\r#\377\nk,v\na,1\n", "comment=#", 2),
+                arguments("Prices \377\nk,v\na,1\n", "skip_lines=1", 1),
+                arguments("Prices \377\na,1\n", "skip_lines=1&columns=k,v", 1),
+                arguments("k,v\na,\"two\nlines \377\"\nb,2\n", "comment=#", 2));
     }
 
     @ParameterizedTest(name = "{1}, line {2}")
@@ -214,9 +214,21 @@ class CsvLayoutsTest {
     void bytesThatAreNotTextNeverEndAFileAsIfWhole(String file, String options, long line) {
         for (int pieceBytes : new int[] {1, 1000}) {
             AlmanacException refusal =
-                    refusal(() -> read(file.getBytes(ISO_8859_1), options + "&charset=windows-1252", pieceBytes));
+                    refusal(() -> read(file.getBytes(ISO_8859_1), options + "&charset=shift_jis", pieceBytes));
             assertThat(refusal).hasMessageContaining("aren't text");
             assertThat(refusal.problem().details()).containsEntry("line", line);
+        }
+    }
+
+    @Test
+    void byteThatAOneByteCharsetLacksCostsOnlyALineThatIsLeftOutAnyway() {
+        String options = "skip_lines=1&comment=#&charset=windows-1252";
+        String file = "Prices \235\nk,v\na,\374\n# \235\235\nb,2\n#\235";
+        for (int pieceBytes : new int[] {1, 1000}) {
+            assertThat(read(file.getBytes(ISO_8859_1), options, pieceBytes).rows())
+                    .isEqualTo(Map.of("a", List.of("ü"), "b", List.of("2")));
+            assertThat(refusal(() -> read((file + "\nc,\235\nd,4\n").getBytes(ISO_8859_1), options, pieceBytes)))
+                    .hasMessageContainingAll("Line 7", "aren't text");
         }
     }
 
