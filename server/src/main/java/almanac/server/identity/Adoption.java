@@ -32,6 +32,8 @@ public final class Adoption {
         List<FileRef> snapshots = map.changes().stream()
                 .filter(change -> change.key().startsWith(Pointer.FAMILY.prefix()) && change.value() != null)
                 .map(change -> Pointer.FAMILY.decoder().apply(change.value()).snapshot())
+                // A forgotten table's lies in its pointer, so it can be read beside any store.
+                .filter(snapshot -> !(snapshot.address() instanceof Address.Inline))
                 .limit(TABLES_TRIED)
                 .toList();
         // A claim is named by the revision that opened it, so a map has been through all of its own.

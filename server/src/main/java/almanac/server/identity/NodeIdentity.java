@@ -140,7 +140,8 @@ public final class NodeIdentity implements AutoCloseable {
         if (member != null) {
             member.compareWith(point, verb.equals(Witnesses.DISPUTE));
         }
-        if (!verb.equals(Witnesses.MARK) || !self.has(Role.STORE)) {
+        boolean marks = verb.equals(Witnesses.MARK) || (verb.equals(Witnesses.RENEW) && witness.point() != null);
+        if (!marks || !self.has(Role.STORE)) {
             return CompletableFuture.completedFuture(true);
         }
         witness.see(point);

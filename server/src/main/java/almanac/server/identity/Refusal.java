@@ -10,6 +10,13 @@ public final class Refusal extends RuntimeException {
         super(message, null, false, false);
     }
 
+    /** The store that a running node has worked with is no longer there. */
+    public static Refusal ofLostMark(String holder) {
+        return new Refusal(
+                "This cluster's mark is gone from %s, as when volumes aren't mounted or a bucket is emptied. Put back the disks that belong together. If only the mark was deleted, restart a committer"
+                        .formatted(holder));
+    }
+
     /** {@code holder} has seen a point from which the map doesn't lead on. */
     public static Refusal of(@Nullable Point map, String holder, Point seen) {
         if (map == null) {

@@ -10,6 +10,12 @@ import java.util.concurrent.CompletableFuture;
 public interface StoreMarks {
     CompletableFuture<List<Testimony>> read();
 
-    /** Completes once the store durably holds this point, or a later one of its era. */
+    /**
+     * Completes once the store durably holds this point, or a later one of its era. It marks a store that has no mark,
+     * so the caller must first have checked that this is the map's own.
+     */
     CompletableFuture<?> advance(Point point);
+
+    /** The same, but it refuses a store that has no mark, and leaves it so. */
+    CompletableFuture<?> renew(Point point);
 }

@@ -20,6 +20,11 @@ public record StoreNodeMarks(List<NodeConfig> nodes, Witnesses witnesses) implem
         return round(Witnesses.MARK, point);
     }
 
+    @Override
+    public CompletableFuture<?> renew(Point point) {
+        return round(Witnesses.RENEW, point);
+    }
+
     private CompletableFuture<List<Testimony>> round(String verb, @Nullable Point point) {
         Round round = new Round(point);
         for (NodeConfig node : nodes) {
@@ -33,6 +38,7 @@ public record StoreNodeMarks(List<NodeConfig> nodes, Witnesses witnesses) implem
         private final List<Testimony> agreed = new ArrayList<>();
         private final CompletableFuture<List<Testimony>> result = new CompletableFuture<>();
         private final List<Throwable> refusals = new ArrayList<>();
+        private int unmarked;
         private int pending = nodes.size();
 
         Round(@Nullable Point asked) {
@@ -45,14 +51,19 @@ public record StoreNodeMarks(List<NodeConfig> nodes, Witnesses witnesses) implem
                 refusals.add(AlmanacException.unwrap(refusal));
             } else if (answer != null && asked != null && seen != null && !asked.sharesEra(seen)) {
                 refusals.add(Refusal.of(asked, answer.holder(), seen));
+            } else if (answer != null && asked != null && seen == null) {
+                unmarked++;
             } else if (answer != null) {
                 agreed.add(answer);
             }
             pending--;
-            if (agreed.size() > nodes.size() / 2) {
+            // One mark is enough for emptied nodes to heal, so a store has none only once all have been asked.
+            if (agreed.size() > nodes.size() / 2 && (pending == 0 || !Inquest.isUnmarked(agreed))) {
                 result.complete(List.copyOf(agreed));
             } else if (nodes.size() - refusals.size() <= nodes.size() / 2) {
                 result.completeExceptionally(refusals.getFirst());
+            } else if (pending == 0 && agreed.isEmpty() && unmarked > nodes.size() / 2) {
+                result.completeExceptionally(Refusal.ofLostMark("the store nodes"));
             } else if (pending == 0) {
                 result.completeExceptionally(
                         ErrorCode.UNAVAILABLE.because("Too few store nodes answer. Start the others."));

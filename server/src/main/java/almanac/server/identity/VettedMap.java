@@ -75,9 +75,9 @@ final class VettedMap implements PointerStore {
                 : ErrorCode.UNAVAILABLE.because(reason == null ? "This node is starting. Try again." : reason + ".");
     }
 
-    /** Has the store hold the point. If that has gone on to another era, this node stops until it has followed. */
+    /** Has the store hold the point. If that has gone on to another era, or has lost its mark, this node stops. */
     CompletableFuture<?> confirm(Point point) {
-        return marks.advance(point).handle((_, failure) -> {
+        return marks.renew(point).handle((_, failure) -> {
             Point now = followed;
             Throwable cause = failure == null ? null : AlmanacException.unwrap(failure);
             if (now != null && now.sharesEra(point) && !wentBack && (cause == null || cause instanceof Refusal)) {
@@ -145,7 +145,7 @@ final class VettedMap implements PointerStore {
         }
         Point before = followed;
         if (before == null || !before.sharesEra(point)) {
-            if (before == null && Inquest.isUnmarked(marks.read().join())) {
+            if (Inquest.isUnmarked(marks.read().join())) {
                 if (!whole) {
                     throw ErrorCode.UNAVAILABLE.because("No node with the whole map has yet checked the store.");
                 }

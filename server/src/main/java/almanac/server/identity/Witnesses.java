@@ -25,6 +25,8 @@ public final class Witnesses {
     static final String ASK = "ask";
     /** Brings a point for a store node to hold. */
     static final String MARK = "mark";
+    /** The same, for one that has a mark already. */
+    static final String RENEW = "renew";
     /** Brings a point for a pointer node to compare its map with. */
     static final String SHOW = "show";
     /** The same, from a node to which the group has since given a lower revision of the same era. */
@@ -69,7 +71,7 @@ public final class Witnesses {
 
     /** Null without an answer in time. Fails with a {@link Refusal} if the node can't work with this one. */
     CompletableFuture<@Nullable Testimony> call(NodeConfig node, String verb, @Nullable Point point) {
-        long millis = verb.equals(MARK) ? MARK_MILLIS : ASK_MILLIS;
+        long millis = verb.equals(MARK) || verb.equals(RENEW) ? MARK_MILLIS : ASK_MILLIS;
         CompletableFuture<@Nullable Testimony> answer = new CompletableFuture<>();
         context.runOnContext(_ -> network.open(
                         client,

@@ -51,9 +51,21 @@ final class BucketMark implements StoreMarks {
 
     @Override
     public CompletableFuture<?> advance(Point point) {
+        return move(point, true);
+    }
+
+    @Override
+    public CompletableFuture<?> renew(Point point) {
+        return move(point, false);
+    }
+
+    private CompletableFuture<?> move(Point point, boolean mayAdopt) {
         return store.call(NAME, client -> {
             for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
                 Held held = get(client);
+                if (held == null && !mayAdopt) {
+                    throw Refusal.ofLostMark(holder);
+                }
                 if (point.supersedes(held == null ? null : held.point())) {
                     put(client, point, held);
                 } else if (point.sharesEra(requireNonNull(held).point())) {

@@ -123,13 +123,19 @@ final class LaneServer implements AutoCloseable {
         }
     }
 
-    /** A caller that names no era, such as a backup, may only read. A store without a mark takes all. */
+    /**
+     * A caller that names no era, such as a backup, may only read. A store without a mark may stand in for one that isn't
+     * mounted, so only such a caller, as in a recovery, may change it.
+     */
     private void requireOwnEra(HttpServerRequest request) {
         Long own = network.era();
         Long callers = PeerNetwork.eraOf(request);
         boolean reads = request.method().equals(HttpMethod.GET)
                 || List.of(Wire.STATE, Wire.LAG, Wire.READ, Wire.LIST, Wire.VERIFY)
                         .contains(request.path());
+        if (own == null && callers != null && !reads && !request.path().equals(Wire.ARRIVALS)) {
+            throw ErrorCode.UNAVAILABLE.because("the store has yet to be found to be this cluster's");
+        }
         if (own != null && (callers == null ? !reads : !callers.equals(own))) {
             throw ErrorCode.UNAVAILABLE.because("the store is in another era of history");
         }

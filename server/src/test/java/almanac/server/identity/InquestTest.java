@@ -9,10 +9,12 @@ import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
+import almanac.format.Base;
 import almanac.format.FileRef;
 import almanac.server.copy.MemoryStore;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,26 @@ class InquestTest {
 
         store.put(ObjectNames.segment(51), snapshot, Lane.BULK).join();
         assertThatThrownBy(() -> Adoption.check(mapNaming(snapshot, 50), store)).hasMessageContaining("never wrote");
+    }
+
+    @Test
+    void tableThatNeedsNoObjectVouchesForNoStore() {
+        byte[] snapshot = sealed(1);
+        byte[] forgotten = Pointer.FAMILY.encoder().apply(new Pointer(2, false, Base.NONE.encode(), 0));
+        List<Change> changes = new ArrayList<>();
+        for (int table = 0; table < 20; table++) {
+            changes.add(new Change(Pointer.FAMILY.key("acme/dropped" + table), 40, forgotten));
+        }
+        Changes onlyDropped = new Changes(50, true, List.copyOf(changes));
+        changes.addAll(mapNaming(snapshot, 50).changes());
+        Changes map = new Changes(50, true, changes);
+
+        assertThatThrownBy(() -> Adoption.check(map, store)).hasMessageContaining("lacks");
+        assertThatCode(() -> Adoption.check(onlyDropped, store)).doesNotThrowAnyException();
+
+        store.put(ObjectNames.pack(50, 0), snapshot, Lane.BULK).join();
+        assertThatCode(() -> Adoption.check(map, store)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Adoption.check(onlyDropped, store)).hasMessageContaining("never wrote");
     }
 
     private static byte[] sealed(int content) {

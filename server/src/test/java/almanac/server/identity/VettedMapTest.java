@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
+import almanac.engine.storage.ObjectNames;
 import almanac.server.copy.MemoryStore;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -58,6 +59,13 @@ class VettedMapTest {
                     ? completedFuture(true)
                     : CompletableFuture.failedFuture(Refusal.of(point, "the store", held));
         }
+
+        @Override
+        public CompletableFuture<?> renew(Point point) {
+            return ofStore.point() == null
+                    ? CompletableFuture.failedFuture(Refusal.ofLostMark("the store"))
+                    : advance(point);
+        }
     }
 
     @BeforeEach
@@ -96,6 +104,32 @@ class VettedMapTest {
         assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("older than what the store");
         assertThat(objects.list("", "", 9).join()).hasSize(1);
         assertIdle();
+    }
+
+    @Test
+    void runningNodeStopsBesideAnEmptyStoreUntilTheRealOneIsBack(@TempDir Path empty) throws IOException {
+        map.changesAfter(0).join();
+        Witness real = ofStore;
+        ofStore = new Witness(empty);
+
+        assertThatThrownBy(map.confirm(first)::join).hasMessageContaining("mark is gone");
+        assertThat(ofStore.point()).isNull();
+        assertIdle();
+
+        ofStore = real;
+        map.confirm(first).join();
+        assertThat(map.obstacle()).isNull();
+    }
+
+    @Test
+    void newEraTakesAStoreWithoutAMarkOnlyIfItIsTheMapsOwn(@TempDir Path other) throws IOException {
+        map.changesAfter(0).join();
+        ofStore = new Witness(other);
+        objects.put(ObjectNames.segment(7), new byte[1], Lane.BULK).join();
+        running = history.restart(first, 101);
+
+        assertThatThrownBy(map.changesAfter(0)::join).hasMessageContaining("never wrote");
+        assertThat(ofStore.point()).isNull();
     }
 
     @Test

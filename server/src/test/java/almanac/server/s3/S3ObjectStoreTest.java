@@ -130,6 +130,8 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             assertThatThrownBy(one.mark().advance(history.restart(first, 500))::join)
                     .hasMessageContaining("older");
             assertThat(one.mark().read().join().getFirst().seen()).isEqualTo(first.at(120));
+            one.mark().renew(first.at(120)).join();
+            assertThatThrownBy(beside.mark().renew(first)::join).hasMessageContaining("mark is gone");
             assertThat(beside.mark().read().join().getFirst().seen()).isNull();
         }
     }

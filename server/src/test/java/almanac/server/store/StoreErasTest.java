@@ -16,6 +16,27 @@ class StoreErasTest {
     private static final byte[] KEPT = {1};
 
     @Test
+    void storeWithoutAMarkIsChangedByNoRunningCluster(@TempDir Path folder) {
+        PeerNetwork callers = new PeerNetwork("secret");
+        try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of());
+                StoreService node = StoreService.start(
+                        cluster.config(),
+                        cluster.config().nodes().getFirst(),
+                        new PeerNetwork("secret"),
+                        new Troubles(() -> 0));
+                ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
+            StoreCluster.await("the node is ready", node::isReady);
+            store.put("kept", KEPT, Lane.BULK).join();
+
+            callers.speakFor(() -> 1L);
+            assertThatThrownBy(store.put("new", KEPT, Lane.BULK)::join).hasMessageContaining("unavailable");
+            assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("unavailable");
+            assertThat(store.get("kept", 0, 1, Lane.BULK).join()).isEqualTo(KEPT);
+            assertThat(node.catalog().objects()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void markedStoreIsChangedOnlyByItsOwnEraAndReadAlsoByAnOperator(@TempDir Path folder) {
         PeerNetwork own = new PeerNetwork("secret");
         own.speakFor(() -> 1L);

@@ -1,0 +1,87 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.client.Almanac;
+import almanac.client.Csv;
+import almanac.client.Table;
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Store nodes come back with empty folders, while the node with the other roles runs on. */
+class EmptyStoresTest {
+    @TempDir
+    Path home;
+
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void start() throws Exception {
+        ClusterFiles.Member store = new ClusterFiles.Member("127.0.0.1", List.of(Role.STORE));
+        ClusterFiles.Member rest =
+                new ClusterFiles.Member("127.0.0.1", List.of(Role.POINTER, Role.COMMIT, Role.BUILD, Role.SERVE));
+        ClusterConfig config = ClusterFiles.create(
+                home.resolve("cluster"), List.of(rest, store, store, store), Ports.findFree(), Map.of());
+        PointerService.format(config, config.nodes().getFirst());
+        cluster = LocalCluster.open(config.folder());
+        cluster.up();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster.retire();
+    }
+
+    @Test
+    void emptyStoreIsRefusedUntilARealDiskIsBackAndTheOthersThenHeal() throws Exception {
+        ClusterConfig config = cluster.config();
+        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+        admin.createTenant("acme");
+        Table prices = admin.table("acme/prices");
+        prices.replace(Csv.of("sku,price\na,1\n"));
+        List<NodeConfig> stores = config.with(Role.STORE);
+        NodeConfig real = stores.getFirst();
+        // It is ready again only once it holds every object.
+        cluster.kill(real.id());
+        cluster.up();
+
+        for (NodeConfig store : stores) {
+            takeDisk(store, store.id());
+        }
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+        for (NodeConfig store : stores) {
+            assertThat(disk(store).resolve("identity")).doesNotExist();
+        }
+
+        takeDisk(real, "empty");
+        Files.move(home.resolve(real.id()), disk(real));
+        cluster.launch(real.id());
+        assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+        assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    private void takeDisk(NodeConfig store, String to) throws IOException, InterruptedException {
+        cluster.kill(store.id());
+        Files.createDirectories(disk(store));
+        Files.move(disk(store), home.resolve(to));
+    }
+
+    private Path disk(NodeConfig store) {
+        return cluster.config().folderOf(store).resolve("store");
+    }
+}
