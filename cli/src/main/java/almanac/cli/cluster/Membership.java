@@ -17,11 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, removes and restarts the nodes of a running cluster, one change at a time. */
 public final class Membership implements AutoCloseable {
     private static final int LOOKS = 5;
+    private static final int TABLES_NAMED = 5;
     /** Running pointer nodes never forget a peer's address, so the id of one that was removed isn't given out again. */
     private static final Family<Draining> RETIRED = Family.of("retired/", Draining.class);
 
@@ -59,7 +61,9 @@ public final class Membership implements AutoCloseable {
             Ports.requireFree(node);
         }
         apply(next, rollout);
-        awaitOneListOfStores(next, map);
+        if (node.has(Role.STORE)) {
+            awaitOneListOfStores(next, map);
+        }
         return next.node(node.id());
     }
 
@@ -76,17 +80,28 @@ public final class Membership implements AutoCloseable {
         map.set(Draining.FAMILY, id, new Draining(System.currentTimeMillis()));
         if (node.has(Role.SERVE)) {
             watch.await(
-                    id + " holds no copies", () -> holders().values().stream().noneMatch(nodes -> nodes.contains(id)));
+                    () -> id + " holds no copies. Other nodes have yet to load tables such as "
+                            + tablesOn(id).limit(TABLES_NAMED).toList(),
+                    () -> tablesOn(id).findAny().isEmpty());
         }
         if (node.has(Role.BUILD)) {
-            watch.await(
-                    id + " has finished its uploads",
-                    () -> watch.seenBy(node)
-                                    .of(node)
-                                    .at("/build/running_uploads")
-                                    .asInt(0)
-                            == 0);
+            watch.await(id + " has finished its uploads", () -> runningUploads(node) == 0);
         }
+    }
+
+    private Stream<String> tablesOn(String id) {
+        return holders().entrySet().stream()
+                .filter(table -> table.getValue().contains(id))
+                .map(Map.Entry::getKey);
+    }
+
+    /** A busy node may miss one look. One that misses all counts as dead. */
+    private int runningUploads(NodeConfig node) {
+        int running = -1;
+        for (int look = 0; look < LOOKS && running < 0; look++) {
+            running = watch.seenBy(node).of(node).at("/build/running_uploads").asInt(-1);
+        }
+        return Math.max(0, running);
     }
 
     public void cancelDrain(String id) {
@@ -118,14 +133,16 @@ public final class Membership implements AutoCloseable {
         }
         try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
             remaining.set(Draining.FAMILY, id, null);
-            awaitOneListOfStores(next, remaining);
+            if (node.has(Role.STORE)) {
+                awaitOneListOfStores(next, remaining);
+            }
         }
         return node;
     }
 
     /** Starts the nodes that are stopped, and restarts the others, or those that need it. Returns the restarted. */
     public List<NodeConfig> restart(boolean onlyChanged) throws IOException, InterruptedException {
-        Rollout rollout = new Rollout(cluster, machines, watch, log, force);
+        Rollout rollout = new Rollout(cluster, List.of(), machines, watch, log, force);
         // A change that is half done is finished in any case: until then the map may be out of reach.
         if (!onlyChanged) {
             rollout.requireLookupsSurvive(holders());
@@ -142,22 +159,27 @@ public final class Membership implements AutoCloseable {
     /** Restarts the pointer nodes, one at a time. */
     public void rotateSecret() throws IOException, InterruptedException {
         new Rotation(cluster, machines, log)
-                .run(cluster.secretFile(), now -> new Rollout(cluster, machines, now, log, force).run(false));
+                .run(
+                        cluster.secretFile(),
+                        now -> new Rollout(cluster, List.of(), machines, now, log, force).run(false));
     }
 
-    /** A change starts from a whole cluster: two changes of the stores or the pointers at once could lose data. */
+    /** Two changes of the stores or the pointers at once could lose data, so a change waits for the last. */
     private Rollout check(ClusterConfig next, NodeConfig changed) throws IOException, InterruptedException {
         next.requireEveryRole();
-        String unfit = whyNotWhole(changed);
+        List<NodeConfig> lost = cluster.nodes().stream()
+                .filter(node -> !node.equals(changed) && !needs(changed, node) && !Ports.isListening(node))
+                .toList();
+        String unfit = whyNotWhole(changed, lost);
         // A busy node may miss one look.
         for (int look = 1; look < LOOKS && unfit != null; look++) {
-            unfit = whyNotWhole(changed);
+            unfit = whyNotWhole(changed, lost);
         }
         if (unfit != null) {
             throw new ClusterException(
                     unfit + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");
         }
-        Rollout rollout = new Rollout(next, machines, watch, log, force);
+        Rollout rollout = new Rollout(next, lost, machines, watch, log, force);
         if (changed.has(Role.STORE)) {
             rollout.requireLookupsSurvive(holders());
             // The last change can't end while a node is lost.
@@ -166,6 +188,11 @@ public final class Membership implements AutoCloseable {
             }
         }
         return rollout;
+    }
+
+    /** A change of the stores restarts every node, and one of the pointer nodes takes all of those. */
+    private static boolean needs(NodeConfig changed, NodeConfig other) {
+        return changed.has(Role.STORE) || (changed.has(Role.POINTER) && other.has(Role.POINTER));
     }
 
     /** Until then, some objects may have too few replicas under the new list. */
@@ -179,14 +206,14 @@ public final class Membership implements AutoCloseable {
                                 .allMatch(lists -> lists.otherThan(ids).isEmpty()));
     }
 
-    private @Nullable String whyNotWhole(NodeConfig changed) {
+    private @Nullable String whyNotWhole(NodeConfig changed, List<NodeConfig> lost) {
         NodeConfig witness =
                 cluster.nodes().stream().filter(Ports::isListening).findFirst().orElse(changed);
         Watch.Status status = watch.seenBy(witness);
         // A store node that has restarted stays unready for as long as a lost peer is listed.
         boolean lostStore = changed.has(Role.STORE) && cluster.nodes().contains(changed) && !status.says(changed, "up");
         for (NodeConfig node : cluster.nodes()) {
-            if (node.equals(changed)) {
+            if (node.equals(changed) || lost.contains(node)) {
                 continue;
             }
             boolean fit = status.says(node, lostStore ? "up" : "ready");

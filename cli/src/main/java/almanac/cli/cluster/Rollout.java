@@ -25,9 +25,21 @@ final class Rollout {
     private final Watch watch;
     private final Consumer<String> log;
     private final boolean force;
+    private final List<NodeConfig> nodes;
 
-    /** With {@code force} it restarts serving nodes although lookups will fail. */
-    Rollout(ClusterConfig cluster, Machines machines, Watch watch, Consumer<String> log, boolean force) {
+    /**
+     * With {@code force} it restarts serving nodes although lookups will fail, and store nodes although repairs are due.
+     * It neither starts the {@code lost} nodes nor waits for them.
+     */
+    Rollout(
+            ClusterConfig cluster,
+            List<NodeConfig> lost,
+            Machines machines,
+            Watch watch,
+            Consumer<String> log,
+            boolean force) {
+        this.nodes =
+                cluster.nodes().stream().filter(node -> !lost.contains(node)).toList();
         this.cluster = cluster;
         this.machines = machines;
         this.watch = watch;
@@ -38,37 +50,38 @@ final class Rollout {
     /** Restarts all nodes, or only those that report {@code needs_restart}. Returns those that it restarted. */
     List<NodeConfig> run(boolean all) throws IOException, InterruptedException {
         Map<NodeConfig, JsonTree> running = new LinkedHashMap<>();
-        for (NodeConfig node : cluster.nodes()) {
+        for (NodeConfig node : nodes) {
             if (Ports.isListening(node)) {
                 running.put(node, statusOnceRead(node));
             }
         }
         machines.start(
                 cluster,
-                cluster.nodes().stream()
-                        .filter(node -> !running.containsKey(node))
-                        .toList());
+                nodes.stream().filter(node -> !running.containsKey(node)).toList());
         List<NodeConfig> due = inOrder(running, all);
         for (NodeConfig node : due) {
             // One that isn't ready may be waiting for the very node that is being removed.
-            if (watch.seenBy(node).says(node, "ready")) {
+            if (Ports.isListening(node) && statusOnceRead(node).path("ready").asBoolean(false)) {
                 awaitSafeToStop(node);
             }
             restart(node);
         }
-        awaitReady(cluster.nodes());
+        awaitReady(nodes);
         awaitVoters();
         return due;
     }
 
-    /** Any order is safe. In this one the stores begin to copy what they lack soonest. */
+    /**
+     * Any order is safe. In this one the stores begin to copy what they lack soonest. A full one comes last, since it is
+     * ready again only once it has room for its share.
+     */
     private List<NodeConfig> inOrder(Map<NodeConfig, JsonTree> running, boolean all) {
-
         return running.entrySet().stream()
                 .filter(node ->
                         all || node.getValue().at("/config/needs_restart").asBoolean(false))
                 .sorted(Comparator.comparing((Map.Entry<NodeConfig, JsonTree> node) ->
                                 node.getValue().path("ready").asBoolean(false))
+                        .thenComparing(node -> isFull(node.getValue()))
                         .thenComparing(node -> !node.getKey().has(Role.STORE))
                         // The leader then hands over only once.
                         .thenComparing(node ->
@@ -101,8 +114,10 @@ final class Rollout {
 
     /** The pointer nodes change their voters by themselves, and a member that is taken out must outlive its vote. */
     private void awaitVoters() throws IOException, InterruptedException {
-        List<NodeConfig> members = cluster.with(Role.POINTER);
-        List<String> ids = members.stream().map(NodeConfig::id).sorted().toList();
+        List<NodeConfig> members =
+                nodes.stream().filter(node -> node.has(Role.POINTER)).toList();
+        List<String> ids =
+                cluster.with(Role.POINTER).stream().map(NodeConfig::id).sorted().toList();
         watch.await("the voters are " + ids, () -> {
             Watch.Status status = watch.seenBy(members.getFirst());
             return members.stream()
@@ -116,27 +131,48 @@ final class Rollout {
     }
 
     private void awaitSafeToStop(NodeConfig node) throws IOException, InterruptedException {
-        awaitReady(cluster.nodes());
+        awaitReady(nodes);
         boolean neverSafe =
                 node.roles().stream().anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0));
         if (neverSafe) {
             log.accept("Too few nodes can stand in for " + node.id() + ", so writes may wait while it restarts.");
         } else if (!(force && node.has(Role.SERVE))) {
-            watch.await(node.id() + " is safe to stop", () -> watch.seenBy(node).says(node, "safe_to_stop"));
+            watch.await(node.id() + " is safe to stop", () -> mayStop(node, watch.seenBy(node)));
         }
     }
 
-    private void restart(NodeConfig node) throws IOException, InterruptedException {
-        List<NodeConfig> nodes = List.of(node);
-        machines.stop(cluster, nodes);
-        watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
-        machines.start(cluster, nodes);
-        awaitReady(nodes);
+    /** A full store node repairs nothing, and only these restarts can relieve it. They cost no replica. */
+    private boolean mayStop(NodeConfig node, Watch.Status status) {
+        if (status.says(node, "safe_to_stop")) {
+            return true;
+        }
+        List<NodeConfig> behind = cluster.with(Role.STORE).stream()
+                .filter(store -> status.of(store).at("/store/repair_backlog").asInt(0) > 0)
+                .toList();
+        if (!status.says(node, "safe_but_for_repairs")
+                || !(force || behind.stream().allMatch(store -> store.equals(node) || isFull(status.of(store))))) {
+            return false;
+        }
+        log.accept("Repairs are due on %s, so writes may wait while %s restarts."
+                .formatted(behind.stream().map(NodeConfig::id).toList(), node.id()));
+        return true;
     }
 
-    private void awaitReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
-        Watch.Status known = watch.seenBy(nodes.getFirst());
-        for (NodeConfig node : nodes) {
+    private static boolean isFull(JsonTree status) {
+        return !status.at("/store/has_room").asBoolean(true);
+    }
+
+    private void restart(NodeConfig node) throws IOException, InterruptedException {
+        List<NodeConfig> one = List.of(node);
+        machines.stop(cluster, one);
+        watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
+        machines.start(cluster, one);
+        awaitReady(one);
+    }
+
+    private void awaitReady(List<NodeConfig> awaited) throws IOException, InterruptedException {
+        Watch.Status known = watch.seenBy(awaited.getFirst());
+        for (NodeConfig node : awaited) {
             if (!known.says(node, "ready")) {
                 watch.await(node.id() + " is ready", () -> {
                     machines.requireRunning(cluster, node);

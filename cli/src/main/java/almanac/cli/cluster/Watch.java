@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reads the cluster's status, and waits for conditions on it. */
 final class Watch {
@@ -68,16 +69,21 @@ final class Watch {
     }
 
     void await(String what, Condition condition) throws IOException, InterruptedException {
+        await(() -> what, condition);
+    }
+
+    void await(Supplier<String> what, Condition condition) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         boolean remarked = false;
         for (long askedNanos = startNanos; !condition.holds(); askedNanos = System.nanoTime()) {
             long waitedNanos = System.nanoTime() - startNanos;
             if (waitedNanos > patience.toNanos()) {
-                throw new ClusterException("gave up waiting until " + what + ". See `almanac status`, mend the cause,"
-                        + " and finish with `almanac cluster restart --changed`");
+                throw new ClusterException(
+                        "gave up waiting until " + what.get() + ". See `almanac status`, mend the cause,"
+                                + " and finish with `almanac cluster restart --changed`");
             }
             if (!remarked && waitedNanos > REMARK_AFTER.toNanos()) {
-                log.accept("Waiting until " + what);
+                log.accept("Waiting until " + what.get());
                 remarked = true;
             }
             // A status costs a pass over all tables, often on a node that has only just started.

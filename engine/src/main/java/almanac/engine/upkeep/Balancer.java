@@ -22,7 +22,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Keeps copies where they should be: off draining and lost nodes, spread over zones, more of them for hot tables, and level in bytes. A
- * holder goes only once all that stay have caught up.
+ * live holder goes only once all that stay have caught up.
  */
 public final class Balancer {
     private static final int TABLES_PER_ROUND = 10_000;
@@ -98,9 +98,16 @@ public final class Balancer {
 
     private void move(Versioned<Placement> record, List<String> holders) {
         Placement was = record.get();
-        if (holders.containsAll(was.holders()) || haveCaughtUp(TableName.parse(record.name()), holders)) {
+        if (!losesACopy(was.holders(), holders) || haveCaughtUp(TableName.parse(record.name()), holders)) {
             node.catalog().swap(new Transaction().replace(record, was.heldBy(holders)));
         }
+    }
+
+    /** A dead node that the operator drains serves nothing, so it needn't wait for a successor that may never load. */
+    private boolean losesACopy(List<String> before, List<String> after) {
+        return before.stream()
+                .filter(holder -> !after.contains(holder))
+                .anyMatch(holder -> node.members().isLive(holder) || !Draining.includes(node.catalog(), holder));
     }
 
     private boolean haveCaughtUp(TableName table, List<String> holders) {

@@ -44,6 +44,30 @@ class MovingCopiesTest {
         });
     }
 
+    @Test
+    void deadNodeIsDrainedOfATableThatNoOtherNodeCanLoad() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("admin", "one copy"), 1, null, EditPolicy.UNSET));
+            scene.cluster.within(
+                    10_000, "one copy is left", () -> holders(scene).size() == 1);
+            Machine dead = scene.cluster.machine(holders(scene).getFirst());
+            scene.replace("", file(20, "2"));
+            Network.Hold fetches = scene.network.holdRequests(message ->
+                    message.from().startsWith("serve") && message.to().equals(Network.STORE));
+            dead.crash();
+            scene.call(engine -> {
+                Catalog catalog = engine.node().catalog();
+                return catalog.swap(new Transaction().replace(catalog.read(Draining.FAMILY, dead.id), new Draining(0)));
+            });
+            scene.cluster.within(
+                    30_000, "it holds no copy", () -> !holders(scene).contains(dead.id));
+            assertThat(holders(scene)).hasSize(1);
+            fetches.release();
+        });
+    }
+
     private static List<String> holders(Scene scene) {
         return scene.cluster.pointers.get(Placement.FAMILY, TABLE.toString()).holders();
     }

@@ -34,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -194,18 +193,19 @@ final class NodeStatus {
                 reports.put(id, engine.node().await(report));
             }
         });
-        Set<String> ready =
-                reports.keySet().stream().filter(id -> isReady(id, reports)).collect(Collectors.toSet());
+        StandIns standIns = new StandIns(roster.current(), reports);
+        Set<String> ready = standIns.ready();
         Exposure exposure = exposure(ready.stream()
                 .collect(Collectors.toMap(
                         id -> id,
                         id -> Set.copyOf(requireNonNull(reports.get(id)).loading()))));
-        Map<String, Object> status = describe(reports, exposure);
+        Map<String, Object> status = describe(standIns, exposure);
         status.put(
                 "zones",
                 new ZoneRisks(
                                 roster.current(),
                                 ready,
+                                standIns.weakStores(),
                                 StoreLists.of(engine.node().catalog()),
                                 exposure)
                         .status());
@@ -247,14 +247,13 @@ final class NodeStatus {
                         Math.max(0, System.currentTimeMillis() - last.wallMillis()) / 1000);
     }
 
-    private Map<String, Object> describe(Map<String, Report> reports, @Nullable Exposure exposure) {
-        Set<String> lastHolders = exposure == null ? reports.keySet() : exposure.lastHolders();
+    private Map<String, Object> describe(StandIns standIns, @Nullable Exposure exposure) {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("release", Versions.RELEASE);
         status.put(
                 "nodes",
                 roster.current().nodes().stream()
-                        .map(node -> describe(node, reports, lastHolders))
+                        .map(node -> describe(node, standIns, exposure))
                         .toList());
         status.put(
                 "uploads",
@@ -262,12 +261,12 @@ final class NodeStatus {
                         .limit(1000)
                         .map(NodeStatus::describe)
                         .toList());
-        status.put("repair_backlog", repairBacklog(reports));
+        status.put("repair_backlog", standIns.repairBacklog());
         return status;
     }
 
-    private Map<String, Object> describe(NodeConfig node, Map<String, Report> reports, Set<String> lastHolders) {
-        Report report = reports.get(node.id());
+    private Map<String, Object> describe(NodeConfig node, StandIns standIns, @Nullable Exposure exposure) {
+        Report report = standIns.reports().get(node.id());
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("id", node.id());
         status.put("roles", node.roles().stream().map(Role::label).toList());
@@ -278,50 +277,14 @@ final class NodeStatus {
         status.put("up", report != null);
         status.put("ready", report != null && report.ready());
         status.put("draining", Draining.includes(engine.node().catalog(), node.id()));
-        status.put(
-                "safe_to_stop",
-                report == null || node.roles().stream().allMatch(role -> canSpare(node, role, reports, lastHolders)));
+        status.put("safe_to_stop", standIns.canSpare(node, exposure));
+        status.put("safe_but_for_repairs", standIns.canSpareButForRepairs(node, exposure));
         if (report != null) {
             status.put("free_bytes", report.freeBytes());
             status.put("revision", report.revision());
             status.putAll(report.details());
         }
         return status;
-    }
-
-    /** Whether every table and object stays available, and as safe as it is, without the node's part in a role. */
-    private boolean canSpare(NodeConfig node, Role role, Map<String, Report> reports, Set<String> lastHolders) {
-        Predicate<String> standsIn = id -> !id.equals(node.id()) && isReady(id, reports);
-        List<String> peers = engine.node().members().with(role);
-        long standIns = peers.stream().filter(standsIn).count();
-        // One that has just come back is too slow to take on another's work as well.
-        if ((role == Role.COMMIT || role == Role.SERVE)
-                && peers.stream().filter(standsIn).map(reports::get).anyMatch(Report::warmingUp)) {
-            return false;
-        }
-        return switch (role) {
-            // The member itself knows whether the voters are yet those of cluster.json.
-            case POINTER ->
-                standIns > peers.size() / 2
-                        && requireNonNull(reports.get(node.id())).details().get("pointer") instanceof Map<?, ?> member
-                        && Boolean.TRUE.equals(member.get("safe_to_stop"));
-            case STORE -> standIns == peers.size() - 1 && standIns >= 2 && repairBacklog(reports) == 0;
-            case COMMIT, BUILD -> standIns > 0;
-            case SERVE -> !lastHolders.contains(node.id());
-        };
-    }
-
-    private static boolean isReady(String id, Map<String, Report> reports) {
-        return reports.containsKey(id) && reports.get(id).ready();
-    }
-
-    private static long repairBacklog(Map<String, Report> reports) {
-        return reports.values().stream()
-                .mapToLong(report -> report.details().get("store") instanceof Map<?, ?> store
-                                && store.get("repair_backlog") instanceof Number backlog
-                        ? backlog.longValue()
-                        : 0)
-                .sum();
     }
 
     private static Map<String, Object> describe(Versioned<Upload> record) {

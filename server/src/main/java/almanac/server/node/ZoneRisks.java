@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the loss of each zone would cost now.
  *
+ * @param weakStores the store nodes that lack objects, or room for more
  * @param exposure null if no node could say
  */
 record ZoneRisks(
         ClusterConfig cluster,
         Set<String> ready,
+        Set<String> weakStores,
         StoreLists storeLists,
         @Nullable Exposure exposure) {
 
@@ -72,6 +74,10 @@ record ZoneRisks(
         if (list.size() < StoreNodes.MAX_REPLICAS || !StoreNodes.covers(left, list)) {
             risks.add(
                     "Some objects have no majority of ready store nodes outside it. That takes stores in three zones, all ready.");
+        } else if (!StoreNodes.covers(
+                left.stream().filter(id -> !weakStores.contains(id)).collect(Collectors.toSet()), list)) {
+            risks.add("Store nodes outside it are full, or have repairs due: "
+                    + left.stream().filter(weakStores::contains).sorted().collect(Collectors.joining(", ")) + ".");
         } else if (!storeLists.otherThan(list).isEmpty()) {
             risks.add("Objects are still moving to the present store nodes and zones.");
         } else if (left.size() <= list.size() / 2) {

@@ -123,6 +123,7 @@ public final class StoreService implements AutoCloseable {
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("ready", isReady());
         status.put("free_bytes", objects.space().freeBytes());
+        status.put("has_room", objects.space().hasRoomForUploads());
         status.put("objects", (long) objects.catalog().objects());
         status.put("files", objects.files());
         status.put("bytes", objects.bytes());

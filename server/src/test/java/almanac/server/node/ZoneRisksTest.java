@@ -21,6 +21,13 @@ class ZoneRisksTest {
     private static final StoreLists SETTLED = new StoreLists(List.of());
 
     private final Exposure exposure = new Exposure(new HashSet<>(), new HashMap<>());
+    private final Set<String> weakStores = new HashSet<>();
+
+    @Test
+    void onlyItsOwnZoneIsSafeToLoseWhileAStoreIsFullOrBehind() {
+        weakStores.add("c1");
+        assertThat(unsafe(SETTLED, "a1", "b1", "c1")).containsExactly("a", "b");
+    }
 
     @Test
     void eachOfThreeZonesIsSafeToLoseAndOfTwoOnlyTheSmaller() {
@@ -50,7 +57,7 @@ class ZoneRisksTest {
         List<NodeConfig> nodes = Stream.of(ids)
                 .map(id -> new NodeConfig(id, List.of(Role.values()), url, id, 2, 3, 4, 5, 6, zoneOf(id), null))
                 .toList();
-        return new ZoneRisks(new ClusterConfig(Path.of(""), nodes, Map.of()), Set.of(ids), lists, exposure)
+        return new ZoneRisks(new ClusterConfig(Path.of(""), nodes, Map.of()), Set.of(ids), weakStores, lists, exposure)
                 .status().stream()
                         .filter(zone -> Boolean.FALSE.equals(zone.get("safe_to_lose")))
                         .<Object>map(zone -> String.valueOf(zone.get("zone")))

@@ -1,0 +1,36 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LostNodesTest {
+    @Test
+    void twoNodesThatWereLostTogetherAreRemovedOneAfterTheOther(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+                + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=commit 127.0.0.1=build");
+        Path folder = almanac.home().resolve("data");
+        LocalCluster cluster = LocalCluster.open(folder);
+        NodeConfig first = cluster.config().nodes().getFirst();
+        PointerService.format(cluster.config(), first);
+        try {
+            cluster.up();
+            cluster.kill("commit-1");
+            cluster.kill("build-1");
+
+            almanac.ok("cluster remove --dir data commit-1");
+            assertThat(cluster.process("build-1")).isEmpty();
+            almanac.ok("cluster remove --dir data build-1");
+            assertThat(LocalCluster.open(folder).config().nodes()).containsExactly(first);
+        } finally {
+            cluster.killAll();
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package almanac.server.node;
+
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.node.NodeStatus.Report;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which nodes could take over from another now.
+ *
+ * @param reports of the nodes that answered in time. One that didn't stands in for none, but may only be slow
+ */
+record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
+    Set<String> ready() {
+        return those(Report::ready);
+    }
+
+    /** The store nodes that lack objects, or room for more. */
+    Set<String> weakStores() {
+        return those(report -> backlog(report) > 0 || Boolean.FALSE.equals(detail(report, "store", "has_room")));
+    }
+
+    long repairBacklog() {
+        return reports.values().stream().mapToLong(StandIns::backlog).sum();
+    }
+
+    /**
+     * Whether every table and object stays available without the node.
+     *
+     * @param exposure null if no node could say
+     */
+    boolean canSpareButForRepairs(NodeConfig node, @Nullable Exposure exposure) {
+        return node.roles().stream().allMatch(role -> canSpare(node, role, exposure));
+    }
+
+    /** The same, and no other store node lacks an object that this one may hold. */
+    boolean canSpare(NodeConfig node, @Nullable Exposure exposure) {
+        return canSpareButForRepairs(node, exposure)
+                && (!node.has(Role.STORE)
+                        || those(report -> backlog(report) > 0).stream().allMatch(node.id()::equals));
+    }
+
+    private boolean canSpare(NodeConfig node, Role role, @Nullable Exposure exposure) {
+        List<NodeConfig> peers = cluster.with(role);
+        List<Report> standIns = peers.stream()
+                .filter(peer -> !peer.id().equals(node.id()))
+                .map(peer -> reports.get(peer.id()))
+                .filter(report -> report != null && report.ready())
+                .toList();
+        // One that has just come back is too slow to take on another's work as well.
+        if ((role == Role.COMMIT || role == Role.SERVE) && standIns.stream().anyMatch(Report::warmingUp)) {
+            return false;
+        }
+        Report own = reports.get(node.id());
+        return switch (role) {
+            // The member itself knows whether the voters are yet those of cluster.json.
+            case POINTER ->
+                standIns.size() > peers.size() / 2
+                        && (own == null || Boolean.TRUE.equals(detail(own, "pointer", "safe_to_stop")));
+            case STORE -> standIns.size() == peers.size() - 1 && standIns.size() >= 2;
+            case COMMIT, BUILD -> !standIns.isEmpty();
+            case SERVE -> exposure != null && !exposure.lastHolders().contains(node.id());
+        };
+    }
+
+    private Set<String> those(Predicate<Report> test) {
+        return reports.entrySet().stream()
+                .filter(entry -> test.test(entry.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static long backlog(Report report) {
+        return detail(report, "store", "repair_backlog") instanceof Number backlog ? backlog.longValue() : 0;
+    }
+
+    private static @Nullable Object detail(Report report, String role, String field) {
+        return report.details().get(role) instanceof Map<?, ?> part ? part.get(field) : null;
+    }
+}
