@@ -11,12 +11,14 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,8 +91,12 @@ class FrozenFormatsTest {
         List<Path> copies = list(config.folderOf(config.nodes().getFirst()).resolve("copies")).stream()
                 .filter(file -> !isOnlyStaged(file, transcript))
                 .toList();
+        List<Path> unnamed = new ArrayList<>();
         for (Path file : copies) {
             Files.setLastModifiedTime(file, LONG_AGO);
+            if (archive.toString().contains("preview") && !isKeyedFile(file)) {
+                unnamed.add(file);
+            }
         }
         clusters.add(LocalCluster.open(config.folder()));
         clusters.getLast().up();
@@ -104,9 +110,9 @@ class FrozenFormatsTest {
         replay(transcript.lasting(), config, VARYING);
         replay(transcript.past(), config, VARYING);
         for (Path file : copies) {
-            assertThat(Files.getLastModifiedTime(file))
-                    .as("%s is used as it is", file)
-                    .isEqualTo(LONG_AGO);
+            assertThat(Files.getLastModifiedTime(file).equals(LONG_AGO))
+                    .as("%s is used as it is, unless it was made with no check of its name", file)
+                    .isEqualTo(!unnamed.contains(file));
         }
         replay(underTodaysRule(transcript.onward()), config, VARYING);
     }
@@ -141,6 +147,12 @@ class FrozenFormatsTest {
         return name[0].equals("hashes")
                 || transcript.onward().stream()
                         .anyMatch(exchange -> exchange.request().path().contains("/uploads/" + name[1]));
+    }
+
+    private static boolean isKeyedFile(Path file) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file)) {
+            return Arrays.equals(bytes.readNBytes(2), new byte[] {'A', 1});
+        }
     }
 
     private ClusterConfig onFreePorts(String folder) throws IOException {

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The real bin/almanac, laid out as in a release but over the classes under test, and run as a user would. */
-record Installation(Path home) {
+public record Installation(Path home) {
     private static final long PATIENCE_MINUTES = 5;
 
     record Result(int exit, String out, String err) {
@@ -113,7 +113,7 @@ record Installation(Path home) {
         return Files.writeString(home.resolve(name), text);
     }
 
-    static void await(String what, Callable<Boolean> condition) throws Exception {
+    public static void await(String what, Callable<Boolean> condition) throws Exception {
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(PATIENCE_MINUTES);
         while (!condition.call()) {
             assertThat(System.nanoTime() - deadlineNanos)

@@ -72,8 +72,12 @@ public final class Engine {
     public Engine(Node node, String adminToken, long budgetBytes, @Nullable RowParser parser, MappedFiles disk) {
         this.node = node;
         this.disk = disk;
-        OpenFiles openFiles =
-                new OpenFiles(node.scheduler(), node.files(), disk, node.sizes().inlineBytes());
+        OpenFiles openFiles = new OpenFiles(
+                node.scheduler(),
+                node.files(),
+                disk,
+                node.sizes().inlineBytes(),
+                node.settings().cacheBytes());
         rowSets = new OpenRowSets(node.scheduler(), disk);
         LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);

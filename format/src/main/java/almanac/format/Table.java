@@ -54,4 +54,12 @@ public record Table(Snapshot snapshot, Base base) {
     public List<Layer> layers() {
         return layers(snapshot.edits(), base.file());
     }
+
+    /** About what its base takes on the heap. */
+    public long baseHeapBytes() {
+        Schema schema = base.schema();
+        return schema == null
+                ? 0
+                : 2L * snapshot.base().length() + 48L * schema.columns().size();
+    }
 }

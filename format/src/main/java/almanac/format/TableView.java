@@ -3,6 +3,7 @@ package almanac.format;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableView {
     private final long version;
-    private final Schema schema;
+    private final Supplier<Schema> schema;
     private final KeyHash hash;
     private final OpenLayer[] runs;
     private final @Nullable OpenLayer base;
@@ -21,12 +22,18 @@ public final class TableView {
 
     /** The layers come newest first, and the row files, if there are any, lie beneath them. */
     public TableView(long version, Schema schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
+        this(version, () -> schema, hash, layers, rows);
+    }
+
+    /** For columns that may have to be read again. */
+    public TableView(
+            long version, Supplier<Schema> schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
         this(version, schema, hash, layers, rows, null);
     }
 
     private TableView(
             long version,
-            Schema schema,
+            Supplier<Schema> schema,
             KeyHash hash,
             List<OpenLayer> layers,
             @Nullable IndexedRows rows,
@@ -50,7 +57,7 @@ public final class TableView {
     }
 
     public Schema schema() {
-        return schema;
+        return schema.get();
     }
 
     /** Whether a read may have to wait for the disk. */
@@ -102,7 +109,7 @@ public final class TableView {
 
     /** As {@link #lookup}, for keys as users write them. */
     public @Nullable Rows find(Keys keys, int maxBytes) {
-        KeyKind kind = schema.kind();
+        KeyKind kind = schema().kind();
         if (kind == null) {
             return lookup(keys, maxBytes);
         }

@@ -2,6 +2,7 @@ package almanac.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.Installation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -113,5 +114,11 @@ abstract class ApiContract {
                     .append('\n');
         }
         return csv.toString();
+    }
+
+    /** The balancer takes the spare copies away. */
+    void awaitOneCopy(String path) throws Exception {
+        Installation.await(
+                "one copy is left", () -> http.get(path).ok().required("copies").size() == 1);
     }
 }

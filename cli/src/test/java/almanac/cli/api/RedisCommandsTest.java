@@ -115,7 +115,7 @@ class RedisCommandsTest extends ApiContract {
     }
 
     @Test
-    void oneCommandReadsManyTablesWhereverTheyAreAndWhateverElseItNames() {
+    void oneCommandReadsManyTablesWhereverTheyAreAndWhateverElseItNames() throws Exception {
         List<String> keys = new ArrayList<>(List.of(tenantName + "/none:a", prices + "k".repeat(2049), prices));
         for (int number = 0; number < 6; number++) {
             http.post(table + number + "/replace", "id,value\na," + "v".repeat(1 << 2 * number) + "\n")
@@ -123,6 +123,9 @@ class RedisCommandsTest extends ApiContract {
             http.patch(table + number, "{'copies':1}").ok();
             awaitCopies(table + number);
             keys.add(tenantName + "/prices" + number + ":a");
+        }
+        for (int number = 0; number < 6; number++) {
+            awaitOneCopy(table + number);
         }
         Random random = new Random(3);
         for (String node : List.of("serve-1", "serve-2")) {

@@ -139,8 +139,9 @@ class RespTest extends ApiContract {
     }
 
     @Test
-    void nodeWithoutACopyForwards() throws IOException {
+    void nodeWithoutACopyForwards() throws Exception {
         http.patch(table, "{'copies':1}").ok();
+        awaitOneCopy(table);
         for (String node : List.of("serve-1", "serve-2")) {
             try (Wire wire = connect(node)) {
                 wire.send("AUTH default %s\r\nLOOKUP %s 1 c\r\nQUIT\r\n".formatted(http.token(), prices));

@@ -1,5 +1,6 @@
 package almanac.engine.catalog;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
@@ -113,6 +114,11 @@ public final class Directory {
 
     /** Throws {@code UNAVAILABLE} if nobody can tell. Tasks only. */
     public Whereabouts find(TableName table) {
+        return find(table, Long.MAX_VALUE);
+    }
+
+    /** The same, for a caller that can wait only until then. */
+    public Whereabouts find(TableName table, long endMillis) {
         Whereabouts known = known(table);
         if (known != null) {
             return known;
@@ -127,6 +133,10 @@ public final class Directory {
                         asking.remove(ask);
                     }
                 }));
+        long leftMillis = endMillis - scheduler.monotonicMillis();
+        if (endMillis != Long.MAX_VALUE && !scheduler.awaitDone(found, Math.max(0, leftMillis))) {
+            throw nobodyKnows(table);
+        }
         return scheduler.await(found).whereabouts();
     }
 
@@ -157,7 +167,11 @@ public final class Directory {
                 }
             }
         }
-        throw ErrorCode.UNAVAILABLE.because("No node can say where " + ask.table() + " is. Try again.");
+        throw nobodyKnows(ask.table());
+    }
+
+    private static AlmanacException nobodyKnows(TableName table) {
+        return ErrorCode.UNAVAILABLE.because("No node can say where " + table + " is. Try again.");
     }
 
     private Found remember(TableName table, Found found) {

@@ -30,15 +30,16 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
         return new Placement(copies, overwriteEdits, policy, nodes);
     }
 
-    /** With as many holders as it wants and can get, spread over zones. Those that it has stay, and draining nodes come last. */
+    /** With as many holders as it wants and can get, spread over zones, and draining nodes last. All that it has stay, even too many: only the balancer knows which can be spared. */
     public Placement on(Members members, Catalog catalog, TableName table) {
         Set<String> nodes = new LinkedHashSet<>(holders);
         nodes.retainAll(members.with(Role.SERVE));
+        int wanted = Math.max(copies, nodes.size());
         nodes.addAll(members.ranked(Role.SERVE, table.toString()));
         List<String> inOrder = Zones.spread(List.copyOf(nodes), members::zoneOf);
         inOrder.sort(Comparator.comparingInt(node -> holders.contains(node)
                 ? 0
                 : Draining.includes(catalog, node) ? 4 : !members.isLive(node) ? 3 : members.isLeaving(node) ? 2 : 1));
-        return heldBy(inOrder.stream().limit(copies).toList());
+        return heldBy(inOrder.stream().limit(wanted).toList());
     }
 }

@@ -8,14 +8,17 @@ import almanac.engine.TableName;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.history.History;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Answers {@link Write}s. It keeps a {@link TableWriter} for each busy table, and for the most recent idle ones. */
 public final class Committer {
-    /** About what an idle writer holds: its snapshot and its base. */
+    /** About what an idle writer holds: its snapshot and a short base. */
     private static final int WRITER_BYTES = 3000;
 
     /** A write is held as it came, and then about as much again as entries and as files in a pack. */
@@ -25,6 +28,8 @@ public final class Committer {
     private final Packs packs;
     private final History history;
     private final LinkedHashMap<TableName, TableWriter> writers = new LinkedHashMap<>(1024, 0.75f, true);
+    private final Map<TableName, Long> weights = new HashMap<>();
+    private long writerBytes;
     private final Budget budget;
 
     private final AtomicInteger compactionDebt = new AtomicInteger();
@@ -89,16 +94,30 @@ public final class Committer {
         writers.computeIfAbsent(
                         waiting.write().table(),
                         table -> new TableWriter(
-                                node, packs, budget, history, table, new Merges(node, table, compactionDebt)))
+                                node,
+                                packs,
+                                budget,
+                                history,
+                                table,
+                                new Merges(node, table, compactionDebt),
+                                () -> weigh(table)))
                 .add(waiting);
-        forgetIdleWriter();
     }
 
-    private void forgetIdleWriter() {
-        if (writers.size() > node.settings().cacheBytes() / WRITER_BYTES) {
-            Map.Entry<TableName, TableWriter> eldest = writers.pollFirstEntry();
-            if (!eldest.getValue().isIdle()) {
-                writers.put(eldest.getKey(), eldest.getValue());
+    /** Counts the writer as it is now, and forgets the idle ones that have been so the longest until all fit. */
+    private void weigh(TableName table) {
+        TableWriter writer = writers.get(table);
+        if (writer != null) {
+            long bytes = WRITER_BYTES + writer.baseHeapBytes();
+            writerBytes += bytes - Objects.requireNonNullElse(weights.put(table, bytes), 0L);
+        }
+        Iterator<Map.Entry<TableName, TableWriter>> eldestFirst =
+                writers.entrySet().iterator();
+        while (writerBytes > node.settings().cacheBytes() && eldestFirst.hasNext()) {
+            Map.Entry<TableName, TableWriter> eldest = eldestFirst.next();
+            if (eldest.getValue().isIdle()) {
+                writerBytes -= Objects.requireNonNullElse(weights.remove(eldest.getKey()), 0L);
+                eldestFirst.remove();
             }
         }
     }

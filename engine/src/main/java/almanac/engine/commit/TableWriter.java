@@ -57,6 +57,7 @@ final class TableWriter {
     private final TableName name;
     private final Deque<Waiting> queue = new ArrayDeque<>(2);
     private final Merges merges;
+    private final Runnable afterTask;
 
     private final EarlyReads earlyReads;
     private int tasks;
@@ -83,13 +84,15 @@ final class TableWriter {
             CompletableFuture<SwapResult> result,
             CompletableFuture<Long> generation) {}
 
-    TableWriter(Node node, Packs packs, Budget budget, History history, TableName name, Merges merges) {
+    TableWriter(
+            Node node, Packs packs, Budget budget, History history, TableName name, Merges merges, Runnable afterTask) {
         this.node = node;
         this.packs = packs;
         this.budget = budget;
         this.history = history;
         this.name = name;
         this.merges = merges;
+        this.afterTask = afterTask;
         this.earlyReads =
                 new EarlyReads(node, budget, name, () -> requireNonNull(state).table(), read -> {
                     queue.addAll(read);
@@ -102,6 +105,11 @@ final class TableWriter {
             queue.add(waiting);
             carryOn();
         }
+    }
+
+    /** About what it holds beyond what any writer does. */
+    long baseHeapBytes() {
+        return state == null ? 0 : state.table().baseHeapBytes();
     }
 
     boolean isIdle() {
@@ -128,6 +136,7 @@ final class TableWriter {
             } finally {
                 tasks--;
                 carryOn();
+                afterTask.run();
             }
         });
     }

@@ -48,6 +48,12 @@ public interface MappedFiles {
     /** As {@link #release(FileRef)}, for a file that was made or found. */
     void release(String name);
 
+    /**
+     * Moves bytes from the heap to the disk, without a mapping of their own. They stay readable for as long as the segment
+     * or a slice of it is reachable, and don't outlast the process. Any thread.
+     */
+    CompletableFuture<MemorySegment> spill(byte[] bytes);
+
     long usableBytes();
 
     DiskWaits waits();

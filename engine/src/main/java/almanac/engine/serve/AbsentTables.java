@@ -3,6 +3,7 @@ package almanac.engine.serve;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Catalog;
@@ -85,24 +86,34 @@ final class AbsentTables {
     }
 
     /** Throws unless the table exists. A token may be of a write that the mirror lacks, so it always takes a barrier. */
-    void require(TableName table, boolean hasToken) {
-        if (directory.find(table).exists()) {
+    void require(TableName table, boolean hasToken, Deadline deadline) {
+        if (directory.find(table, deadline.endMillis()).exists()) {
             return;
         }
         boolean certain = hasToken;
         if (hasToken) {
-            catalog.sync();
+            passBarrier(deadline);
         } else if (!needsNoBarrier(table)) {
             long barrier = askForBarrier();
             long waitedMillis = Math.max(0, scheduler.monotonicMillis() - unansweredSinceMillis);
-            certain = passed.awaitUntil(scheduler, () -> lastPassed >= barrier, PATIENCE_MILLIS - waitedMillis);
+            long millis = Math.min(PATIENCE_MILLIS - waitedMillis, deadline.endMillis() - scheduler.monotonicMillis());
+            certain = passed.awaitUntil(scheduler, () -> lastPassed >= barrier, millis);
         }
         long labelMillis = asOfMillis;
-        if (!directory.find(table).exists()) {
+        if (!directory.find(table, deadline.endMillis()).exists()) {
             if (certain) {
                 remember(table);
             }
             throw new AlmanacException(hasToken ? table.notFound(FRESH) : notFound(table, labelMillis));
+        }
+    }
+
+    /** Throws unless the mirror has all that was committed before this call, in time. */
+    void passBarrier(Deadline deadline) {
+        long barrier = askForBarrier();
+        long millis = deadline.barrierEndMillis() - scheduler.monotonicMillis();
+        if (!passed.awaitUntil(scheduler, () -> lastPassed >= barrier, millis)) {
+            throw ErrorCode.UNAVAILABLE.because("The pointer service didn't answer in time. Try again.");
         }
     }
 

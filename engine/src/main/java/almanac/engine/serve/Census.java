@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -97,7 +98,7 @@ public final class Census {
 
     /** What a layer of edits adds depends only on the rows below it, which no compaction changes; so each is counted once. */
     private long count(Copy copy, TableView view) {
-        Base base = copy.base;
+        Base base = Objects.requireNonNull(copy.base).get();
         // A count of many edits takes seconds, so those who ask meanwhile wait for its results.
         while (counting.containsKey(copy)) {
             node.await(counting.get(copy));

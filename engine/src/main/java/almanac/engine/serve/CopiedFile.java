@@ -10,6 +10,7 @@ import almanac.format.TableView;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,10 @@ public final class CopiedFile {
                 && copy.published.awaitUntil(
                         node.scheduler(), () -> copy.generation >= find.generation(), deadline - node.nowMillis());
         TableView view = copy == null ? null : copy.view;
-        if (copy == null || view == null || !hasCaughtUp || copy.base.version() != find.baseVersion()) {
+        if (copy == null
+                || view == null
+                || !hasCaughtUp
+                || Objects.requireNonNull(copy.base).version != find.baseVersion()) {
             throw ErrorCode.UNAVAILABLE.because("The copy on " + node.id() + " doesn't have that file now.");
         }
         TableView file = view.below((int)

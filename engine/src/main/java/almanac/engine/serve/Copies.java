@@ -53,7 +53,11 @@ public final class Copies {
     private static final long STALE_MILLIS = 5000;
     private static final long BARRIER_MILLIS = 1000;
     private static final int MAX_FLOORS = 20_000;
-    private static final int LOADS_AT_ONCE = 256;
+    private static final int MIN_LOADS_AT_ONCE = 16;
+    private static final int MAX_LOADS_AT_ONCE = 256;
+    /** About what the load of a small table with the longest header takes of the heap. */
+    private static final int LOAD_BYTES = 2 << 20;
+
     private static final String PROPAGATE = "load a copy";
 
     /** A copy that is behind its pointer, and the step that its workflow is at. */
@@ -85,6 +89,7 @@ public final class Copies {
     private volatile boolean ready;
     private volatile boolean settled;
     private boolean following;
+    private boolean hasDeletedLeftovers;
     /** Whether every copy that the node had at its start is loaded or behind. */
     private boolean listed;
 
@@ -94,7 +99,9 @@ public final class Copies {
         this.openFiles = openFiles;
         this.sets = sets;
         this.staged = new StagedFiles(node, openFiles, sets);
-        this.firstLoads = new Permits(node.scheduler(), LOADS_AT_ONCE);
+        this.firstLoads = new Permits(
+                node.scheduler(),
+                Math.clamp(node.settings().cacheBytes() / LOAD_BYTES, MIN_LOADS_AT_ONCE, MAX_LOADS_AT_ONCE));
     }
 
     public void start() {
@@ -299,6 +306,7 @@ public final class Copies {
         if (!behind.add(copy)) {
             return null;
         }
+        copy.behindSinceMillis = node.nowMillis();
         copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, mirrorAsOfMillis);
         return copy;
     }
@@ -381,6 +389,9 @@ public final class Copies {
         copy.view = null;
         copy.files.keySet().forEach(openFiles::release);
         copy.files = Map.of();
+        copy.base = null;
+        openFiles.countOnHeap(-copy.heapBytes);
+        copy.heapBytes = 0;
         if (copy.rows != null) {
             sets.forget(copy.rows.set());
             sets.release(copy.rows.set());
@@ -405,6 +416,10 @@ public final class Copies {
         }
         if (listed && !ready && behind.stream().allMatch(copy -> copy.view != null || isLost(copy))) {
             ready = true;
+        }
+        // They may be what keeps a copy from fitting. One that fails for another reason may yet need some of them.
+        if (!hasDeletedLeftovers && (ready || (settled && behind.stream().anyMatch(copy -> copy.outgrewDisk)))) {
+            hasDeletedLeftovers = true;
             disk.deleteLeftovers();
         }
     }

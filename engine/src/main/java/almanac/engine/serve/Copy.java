@@ -4,7 +4,6 @@ import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Signal;
-import almanac.format.Base;
 import almanac.format.FileRef;
 import almanac.format.IndexedRows;
 import almanac.format.KeyedFile;
@@ -38,10 +37,16 @@ final class Copy {
 
     long generation;
 
-    @Nullable
-    FileRef baseFile;
+    /** When it last fell behind its pointer. */
+    long behindSinceMillis;
 
-    Base base = Base.NONE;
+    /** Null while it holds nothing. */
+    @Nullable
+    HeldBase base;
+
+    /** What its base and its files take of the node's share of the heap. */
+    long heapBytes;
+
     Map<FileRef, KeyedFile> files = Map.of();
 
     /** What it holds of the node's open row sets. */

@@ -121,20 +121,18 @@ public final class Lookups {
 
     /** Waits and forwards as needed. Its rate is counted here, on the node that the client asked. Tasks only. */
     public Answer lookup(Lookup lookup, Allowance allowance) {
-        long startMillis = node.nowMillis();
+        Deadline deadline = Deadline.of(node.nowMillis(), lookup.waitMillis());
         countKeys(lookup);
         if (!node.catalog().hasSynced()) {
-            node.catalog().sync();
+            absent.passBarrier(deadline);
         }
         losses.refuse(lookup.table(), lookup.minVersion());
-        absent.require(lookup.table(), lookup.minVersion() > 0);
-        // A barrier that took long has used up the wait for a version, but not the time for reaching a copy.
-        long endMillis = Math.max(startMillis + MAX_WAIT_MILLIS, node.nowMillis() + MAX_WAIT_MILLIS / 2);
+        absent.require(lookup.table(), lookup.minVersion() > 0, deadline);
         long floor = copies == null ? 0 : copies.floor(lookup.table());
         if (floor > lookup.minVersion()) {
             try {
                 Lookup atFloor = new Lookup(lookup.table(), lookup.keys(), floor, 0);
-                return fromAnyCopy(atFloor, allowance, startMillis, (node.nowMillis() + endMillis) / 2);
+                return fromAnyCopy(atFloor, allowance, deadline.halfWithoutWait(node.nowMillis()));
             } catch (AlmanacException e) {
                 // With the copy that gave that version out of reach, an older answer is better than none.
                 if (e.code() != ErrorCode.VERSION_NOT_REACHED && e.code() != ErrorCode.UNAVAILABLE) {
@@ -142,7 +140,7 @@ public final class Lookups {
                 }
             }
         }
-        return fromAnyCopy(lookup, allowance, startMillis + Math.min(lookup.waitMillis(), MAX_WAIT_MILLIS), endMillis);
+        return fromAnyCopy(lookup, allowance, deadline);
     }
 
     private void countKeys(Lookup lookup) {
@@ -154,21 +152,28 @@ public final class Lookups {
         }
     }
 
-    private Answer fromAnyCopy(Lookup lookup, Allowance allowance, long waitEndMillis, long endMillis) {
-        List<String> holders = holdersInOrder(lookup.table());
+    private Answer fromAnyCopy(Lookup lookup, Allowance allowance, Deadline deadline) {
+        List<String> holders = holdersInOrder(lookup.table(), deadline);
         if (own != null && !holders.isEmpty() && holders.getFirst().equals(node.id())) {
+            long leftMillis = Math.max(0, deadline.waitEndMillis() - node.nowMillis());
+            long millis = holders.size() == 1 ? leftMillis : Math.min(leftMillis, OtherCopies.HEAD_START_MILLIS);
             try {
-                return own.lookup(lookup, Math.max(0, waitEndMillis - node.nowMillis()), allowance);
+                return own.lookup(lookup, millis, allowance);
             } catch (AlmanacException e) {
-                if (e.code() != ErrorCode.UNAVAILABLE) {
+                boolean mayYetAnswer = millis < leftMillis;
+                if (e.code() != ErrorCode.UNAVAILABLE && !(e.code() == ErrorCode.VERSION_NOT_REACHED && mayYetAnswer)) {
                     throw e;
                 }
                 holders.removeFirst();
+                if (mayYetAnswer) {
+                    holders.addLast(node.id());
+                }
             }
         }
-        Answer answer = new OtherCopies(node, lookup, allowance).ask(holders, waitEndMillis, endMillis);
+        Answer answer =
+                new OtherCopies(node, lookup, allowance).ask(holders, deadline.waitEndMillis(), deadline.endMillis());
         if (answer == null) {
-            absent.require(lookup.table(), lookup.minVersion() > 0);
+            absent.require(lookup.table(), lookup.minVersion() > 0, deadline);
             throw ErrorCode.UNAVAILABLE.because("No copy of " + lookup.table() + " can answer. Try again.");
         }
         if (copies != null) {
@@ -178,11 +183,12 @@ public final class Lookups {
     }
 
     /**
-     * This node first if its copy is loaded, and last if it is still loading. Each node has its favourite among the
+     * This node first if its copy is loaded or has only just begun to load, and otherwise last. Each node has its favourite among the
      * others that are fit.
      */
-    private List<String> holdersInOrder(TableName table) {
-        List<String> holders = new ArrayList<>(node.directory().find(table).holders());
+    private List<String> holdersInOrder(TableName table, Deadline deadline) {
+        List<String> holders = new ArrayList<>(
+                node.directory().find(table, deadline.endMillis()).holders());
         boolean holds = holders.remove(node.id());
         Collections.rotate(holders, node.id().hashCode());
         holders.sort(node.members().fitFirst(table.hashCode()));
@@ -190,7 +196,10 @@ public final class Lookups {
         if (holds && copies != null) {
             Copy copy = copies.get(table);
             Pointer pointer = node.pointer(table).value();
-            boolean loadsSoon = copies.isReady() && pointer != null && pointer.freshBytes() > 0;
+            boolean loadsSoon = copies.isReady()
+                    && pointer != null
+                    && pointer.freshBytes() > 0
+                    && (copy == null || node.nowMillis() - copy.behindSinceMillis < OtherCopies.HEAD_START_MILLIS);
             TableView view = copy == null ? null : copy.view;
             boolean first = view == null ? loadsSoon : view.version() >= requireNonNull(copy).relayedVersion;
             holders.add(first ? 0 : holders.size(), node.id());

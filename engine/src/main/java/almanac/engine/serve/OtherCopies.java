@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OtherCopies {
     /** A copy that has been silent for this long may be frozen or behind, so the next is asked as well. */
-    private static final long HEAD_START_MILLIS = 250;
+    static final long HEAD_START_MILLIS = 250;
     /** A copy stops waiting this long before the end, so that its answer arrives in time. */
     private static final long WAY_BACK_MILLIS = 100;
 

@@ -39,6 +39,9 @@ final class PropagationWorkflow {
     /** Readers of the last changes before a replace still look rows up in the file before it. */
     private static final long OLD_ROWS_MILLIS = 3000;
 
+    /** Thousands of copies read ahead at once, so each may take only this much for its snapshot, its base and its files. */
+    private static final int READ_AHEAD_BYTES = 4 << 10;
+
     enum Step {
         PLAN,
         FETCH,
@@ -52,12 +55,17 @@ final class PropagationWorkflow {
     private final Pointer target;
     private final long generation;
     private final long asOfMillis;
-    private final CompletableFuture<Table> plan;
+    private final @Nullable HeldBase held;
     private final Map<FileRef, CompletableFuture<KeyedFile>> fetches = new LinkedHashMap<>();
     /** The snapshot and the files that were committed with it. */
     private byte[] fresh = new byte[0];
 
-    /** Starts to plan. The target was the table's pointer at {@code asOfMillis} or later. */
+    private @Nullable Plan plan;
+
+    /** {@code baseBytes} is null if the copy has that base already. */
+    private record Plan(Table table, byte @Nullable [] baseBytes) {}
+
+    /** The target was the table's pointer at {@code asOfMillis} or later. */
     PropagationWorkflow(
             Node node, OpenFiles openFiles, OpenRowSets sets, Copy copy, Versioned<Pointer> target, long asOfMillis) {
         this.sets = sets;
@@ -68,11 +76,12 @@ final class PropagationWorkflow {
         this.generation = target.generation();
         this.asOfMillis = asOfMillis;
         copy.step = Step.PLAN;
-        plan = plan(copy.baseFile, copy.base);
+        held = copy.base;
     }
 
     void run() {
-        Table table = node.await(plan);
+        Plan planned = plan != null ? plan : node.await(readSnapshot().thenCompose(this::plan));
+        Table table = planned.table();
         copy.step = Step.FETCH;
         List<Layer> layers = table.layers();
         RowSet set = table.base().file().rowSet();
@@ -94,9 +103,13 @@ final class PropagationWorkflow {
                 : null;
         Map<FileRef, KeyedFile> files;
         IndexedRows rows;
+        HeldBase base;
         try {
             files = fetchAndVerify(layers);
             rows = opening != null ? node.await(opening) : set.isEmpty() ? null : copy.rows;
+            base = planned.baseBytes() == null
+                    ? requireNonNull(held)
+                    : HeldBase.of(node, openFiles, table, planned.baseBytes());
         } catch (RuntimeException e) {
             // Kept a while for the next try, unless other tables need the room.
             boolean full = MappedFiles.isFull(e);
@@ -111,43 +124,53 @@ final class PropagationWorkflow {
             throw e;
         }
         copy.step = Step.APPLY;
-        publish(table, CopyRanges.complete(node.scheduler(), apply(table, layers, files, rows), copy.view), files);
+        publish(base, CopyRanges.complete(node.scheduler(), apply(table, base, layers, files, rows), copy.view), files);
     }
 
-    /** For an empty copy whose files are all in packs, fetches them with no task, and says so: {@link #run} won't wait. */
+    /** For an empty copy with a few bytes, all in packs, fetches them with no task, and says so: {@link #run} won't wait for the store. */
     CompletableFuture<Boolean> readAhead() {
-        return plan.thenCompose(table -> {
-            if (!table.base().file().rowSet().isEmpty()) {
-                return CompletableFuture.completedFuture(false);
-            }
-            for (Layer layer : table.layers()) {
-                for (FileRef file : layer.files().files()) {
-                    if (file.address() instanceof Address.Stored) {
-                        return CompletableFuture.completedFuture(false);
-                    }
-                    if (startInFresh(file) < 0) {
-                        fetches.put(file, openFiles.read(file));
-                    }
-                }
-            }
-            return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture[]::new))
-                    .thenApply(_ -> true);
-        });
+        if (target.freshBytes() + target.snapshot().length() > READ_AHEAD_BYTES) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return readSnapshot()
+                .thenCompose(snapshot -> snapshot.base().length() > READ_AHEAD_BYTES
+                        ? CompletableFuture.completedFuture(false)
+                        : plan(snapshot).thenCompose(this::readAhead));
     }
 
-    /** Its later stages run on whichever thread ends a read, so they leave the copy alone. */
-    private CompletableFuture<Table> plan(@Nullable FileRef heldFile, Base held) {
+    private CompletableFuture<Boolean> readAhead(Plan planned) {
+        List<FileRef> files = planned.table().layers().stream()
+                .flatMap(layer -> layer.files().files().stream())
+                .toList();
+        if (planned.table().baseHeapBytes() > READ_AHEAD_BYTES
+                || !planned.table().base().file().rowSet().isEmpty()
+                || files.stream().anyMatch(file -> file.address() instanceof Address.Stored)
+                || files.stream().mapToLong(FileRef::length).sum() > READ_AHEAD_BYTES) {
+            return CompletableFuture.completedFuture(false);
+        }
+        plan = planned;
+        files.stream().filter(file -> startInFresh(file) < 0).forEach(file -> fetches.put(file, openFiles.read(file)));
+        return CompletableFuture.allOf(fetches.values().toArray(CompletableFuture[]::new))
+                .thenApply(_ -> true);
+    }
+
+    /** What follows it runs on whichever thread ends a read, and so leaves the copy alone. */
+    private CompletableFuture<Snapshot> readSnapshot() {
         FileRef stored = target.snapshot();
         int before = target.freshBytes();
         return node.files()
                 .range(stored, -before, before + stored.length(), ObjectStore.Lane.PROMPT)
-                .thenCompose(bytes -> {
+                .thenApply(bytes -> {
                     fresh = bytes;
-                    Snapshot snapshot = Snapshot.decode(requireNonNull(fromFresh(stored)));
-                    return snapshot.base().equals(heldFile)
-                            ? CompletableFuture.completedFuture(new Table(snapshot, held))
-                            : readBase(snapshot.base()).thenApply(base -> new Table(snapshot, Base.decode(base)));
+                    return Snapshot.decode(requireNonNull(fromFresh(stored)));
                 });
+    }
+
+    private CompletableFuture<Plan> plan(Snapshot snapshot) {
+        Base known = held == null ? null : held.getIfSound(snapshot.base());
+        return known != null
+                ? CompletableFuture.completedFuture(new Plan(new Table(snapshot, known), null))
+                : readBase(snapshot.base()).thenApply(base -> new Plan(new Table(snapshot, Base.decode(base)), base));
     }
 
     private CompletableFuture<byte[]> readBase(FileRef file) {
@@ -162,10 +185,12 @@ final class PropagationWorkflow {
         List<FileRef> lacking = new ArrayList<>();
         for (Layer layer : layers) {
             for (FileRef file : layer.files().files()) {
-                KeyedFile held = copy.files.get(file);
-                byte[] bytes = held == null ? fromFresh(file) : null;
-                if (held != null || bytes != null) {
-                    files.put(file, held != null ? held : KeyedFile.of(requireNonNull(bytes)));
+                KeyedFile open = copy.files.get(file);
+                byte[] bytes = open == null ? fromFresh(file) : null;
+                if (open != null) {
+                    files.put(file, open);
+                } else if (bytes != null) {
+                    fetches.put(file, openFiles.keep(bytes));
                 } else {
                     lacking.add(file);
                 }
@@ -180,20 +205,25 @@ final class PropagationWorkflow {
     }
 
     private TableView apply(
-            Table table, List<Layer> layers, Map<FileRef, KeyedFile> files, @Nullable IndexedRows rows) {
+            Table table, HeldBase base, List<Layer> layers, Map<FileRef, KeyedFile> files, @Nullable IndexedRows rows) {
         List<OpenLayer> open = new ArrayList<>(layers.size());
         for (Layer layer : layers) {
             open.add(OpenLayer.of(layer, file -> requireNonNull(files.get(file))));
         }
-        return new TableView(table.version(), table.schema(), table.hash(), open, rows);
+        return new TableView(table.version(), base::schema, table.hash(), open, rows);
     }
 
-    private void publish(Table table, TableView view, Map<FileRef, KeyedFile> files) {
+    private void publish(HeldBase base, TableView view, Map<FileRef, KeyedFile> files) {
         Map<FileRef, KeyedFile> before = copy.files;
         copy.view = copy.discarded ? null : view;
         copy.files = Map.copyOf(files);
-        copy.base = table.base();
-        copy.baseFile = table.snapshot().base();
+        copy.base = base;
+        long heapBytes = base.heapBytes;
+        for (KeyedFile file : files.values()) {
+            heapBytes += file.bytes().isNative() ? 0 : file.bytes().byteSize();
+        }
+        openFiles.countOnHeap(heapBytes - copy.heapBytes);
+        copy.heapBytes = heapBytes;
         for (FileRef file : before.keySet()) {
             if (!files.containsKey(file)) {
                 openFiles.release(file);

@@ -8,6 +8,7 @@ import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.RowHashes;
 import almanac.format.RowSet;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The keyed files that a node has at hand, each for as long as some view or staging uses it. Tasks only. */
 public final class OpenFiles {
-    /** A process may have only some 65,000, and row files need some. Files beyond these live on the heap, as small ones do. */
+    /** A process may have only some 65,000, and row files need some. Files beyond these are kept as small ones are. */
     private static final int MAX_MAPS = 30_000;
+
+    /** What it costs the heap to keep something on the disk. */
+    private static final int SPILL_BYTES = 256;
 
     private final StoredFiles stored;
     private final MappedFiles disk;
@@ -27,12 +31,17 @@ public final class OpenFiles {
 
     private final Set<FileRef> mapped = ConcurrentHashMap.newKeySet();
     private final int heapBytes;
+    private final long heapShareBytes;
 
-    /** Files of {@code heapBytes} or more are mapped. */
-    public OpenFiles(Scheduler scheduler, StoredFiles stored, MappedFiles disk, int heapBytes) {
+    /** What the node's copies hold on the heap. Tasks write it. */
+    private volatile long heldBytes;
+
+    /** Files of {@code heapBytes} or more are mapped. Smaller ones spill to the disk once copies hold their share of the heap. */
+    public OpenFiles(Scheduler scheduler, StoredFiles stored, MappedFiles disk, int heapBytes, long heapShareBytes) {
         this.stored = stored;
         this.disk = disk;
         this.heapBytes = heapBytes;
+        this.heapShareBytes = heapShareBytes;
         this.open = new Shared<>(scheduler, (file, _) -> {
             if (mapped.remove(file)) {
                 disk.release(file);
@@ -60,9 +69,31 @@ public final class OpenFiles {
         return found;
     }
 
-    /** Onto the heap, with nothing to release. Any thread may call this. */
+    /** Without a mapping of its own, and with nothing to release. Any thread may call this. */
     public CompletableFuture<KeyedFile> read(FileRef file) {
-        return stored.readOnce(file, ObjectStore.Lane.PROMPT).thenApply(KeyedFile::of);
+        return stored.readOnce(file, ObjectStore.Lane.PROMPT).thenCompose(this::keep);
+    }
+
+    /** As {@link #read}, for a file whose bytes are at hand. */
+    public CompletableFuture<KeyedFile> keep(byte[] bytes) {
+        return fitsOnHeap(bytes.length)
+                ? CompletableFuture.completedFuture(KeyedFile.of(bytes))
+                : spill(bytes).thenApply(KeyedFile::new);
+    }
+
+    /** Loads that are under way aren't counted yet, so they may pass the share. Any thread. */
+    public boolean fitsOnHeap(long bytes) {
+        return bytes <= SPILL_BYTES || heldBytes + bytes <= heapShareBytes;
+    }
+
+    public CompletableFuture<MemorySegment> spill(byte[] bytes) {
+        return disk.spill(bytes);
+    }
+
+    /** Counts what a copy has come to hold on the heap, or has let go if that is negative. */
+    public void countOnHeap(long bytes) {
+        long before = heldBytes;
+        heldBytes = before + bytes;
     }
 
     /** Fails unless the disk has room for all of these together, and for indexing the rows. */

@@ -14,7 +14,9 @@ import almanac.format.KeyHash;
 import almanac.format.KeyedFile;
 import almanac.format.Output;
 import almanac.format.RowGroups;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -40,6 +42,7 @@ final class FakeDisk implements MappedFiles {
 
     boolean evicted;
     int readsElsewhere;
+    long spilledBytes;
 
     private long slowNanos;
     private boolean broken;
@@ -128,6 +131,12 @@ final class FakeDisk implements MappedFiles {
         // Whoever reads on meets damage.
         Arrays.fill(bytes, (byte) 0x7f);
         files.remove(name);
+    }
+
+    @Override
+    public CompletableFuture<MemorySegment> spill(byte[] bytes) {
+        spilledBytes += bytes.length;
+        return life.compute(() -> Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes));
     }
 
     @Override

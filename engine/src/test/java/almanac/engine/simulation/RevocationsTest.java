@@ -128,7 +128,7 @@ class RevocationsTest {
         return token;
     }
 
-    private static void revoke(Scene scene, Tokens.Issued token) {
+    static void revoke(Scene scene, Tokens.Issued token) {
         scene.call(engine -> {
             engine.tokens().revoke(TABLE.tenant(), token.id());
             return true;

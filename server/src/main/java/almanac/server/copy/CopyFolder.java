@@ -66,6 +66,7 @@ public final class CopyFolder implements MappedFiles {
     private final Path folder;
     private final CopyDisk disk;
     private final PackedFiles packed;
+    private final SpillFile spillFile;
 
     private final CompressingStore store;
     private final Neighbours neighbours;
@@ -106,6 +107,7 @@ public final class CopyFolder implements MappedFiles {
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
+        this.spillFile = new SpillFile(folder, disk);
 
         this.mappings = new Mappings(disk, upkeep);
         this.offers = new Offers(mappings, packed);
@@ -140,7 +142,7 @@ public final class CopyFolder implements MappedFiles {
     @Override
     public CompletableFuture<RowGroups> openRows(FileRef file, Route route, RowGroups.RowVisitor visitor) {
         return load(nameOf(file), downloads.of(address(file).owner()), path -> {
-            MemorySegment kept = mappings.mapIfSound(path, Offer.NOTHING, MadeFile::verify);
+            MemorySegment kept = mappings.mapIfSound(path, Offer.NOTHING, bytes -> MadeFile.verify(path, bytes));
             if (kept != null) {
                 return new RowGroups(file, MadeFile.content(kept));
             }
@@ -173,11 +175,18 @@ public final class CopyFolder implements MappedFiles {
     @Override
     public CompletableFuture<MemorySegment> find(String name) {
         return load(name, downloads.first(), path -> {
-            MemorySegment kept = mappings.mapIfSound(path, Offer.AS_IT_IS, MadeFile::verify);
+            MemorySegment kept = mappings.mapIfSound(path, Offer.AS_IT_IS, bytes -> MadeFile.verify(path, bytes));
             if (kept == null) {
                 throw new MissingObjectException(name);
             }
             return MadeFile.content(kept);
+        });
+    }
+
+    @Override
+    public CompletableFuture<MemorySegment> spill(byte[] bytes) {
+        return spillFile.add(bytes).exceptionally(failure -> {
+            throw failed(AlmanacException.unwrap(failure));
         });
     }
 
@@ -313,7 +322,7 @@ public final class CopyFolder implements MappedFiles {
             steps.flush();
         }
 
-        return mappings.map(path, Offer.AS_IT_IS, MadeFile::verify);
+        return mappings.map(path, Offer.AS_IT_IS, bytes -> MadeFile.verify(path, bytes));
     }
 
     private MemorySegment makeShared(String name, Path path, long expectedBytes, Consumer<Output> content)
@@ -373,7 +382,7 @@ public final class CopyFolder implements MappedFiles {
             throws IOException {
         Files.deleteIfExists(path);
         try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {
-            MadeFile.write(content, draft);
+            MadeFile.write(path, content, draft);
         }
         return mappings.map(path, offer, MemorySegment::load);
     }

@@ -9,19 +9,26 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
-/** A file that a node makes for itself: its content, then the CRC-32C of that, by which it is trusted after a restart. */
+/**
+ * A file that a node makes for itself: its content, the CRC-32C of its name, and that of both, by which it is trusted after
+ * a restart. Files are written over old ones, so a power cut may keep a new name and lose the new bytes.
+ */
 final class MadeFile {
     private static final ValueLayout.OfInt CHECKSUM = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
     private static final int STEP_BYTES = 256 << 10;
 
+    private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
     private MadeFile() {}
 
-    static void write(Consumer<Output> content, ObjectStore.Sink sink) {
+    static void write(Path path, Consumer<Output> content, ObjectStore.Sink sink) {
         CRC32C crc = new CRC32C();
         Steps steps = new Steps(sink);
         content.accept((bytes, length) -> {
@@ -31,21 +38,40 @@ final class MadeFile {
                 steps.add(ByteBuffer.wrap(bytes, from, step));
             }
         });
-        steps.add(ByteBuffer.allocate(Integer.BYTES).order(CHECKSUM.order()).putInt(0, (int) crc.getValue()));
+        byte[] name = bytesOf(checkOfName(path));
+        crc.update(name);
+        steps.add(ByteBuffer.wrap(name));
+        steps.add(ByteBuffer.wrap(bytesOf((int) crc.getValue())));
         steps.flush();
     }
 
     static MemorySegment content(MemorySegment file) {
-        return file.asSlice(0, file.byteSize() - Integer.BYTES);
+        return file.asSlice(0, file.byteSize() - TRAILER_BYTES);
     }
 
-    /** Throws {@link CorruptFileException} unless the file is whole. */
-    static void verify(MemorySegment file) {
+    /** Throws {@link CorruptFileException} unless the file is whole, and was written under that name. */
+    static void verify(Path path, MemorySegment file) {
         long length = file.byteSize();
-        if (length <= Integer.BYTES || length > Integer.MAX_VALUE) {
+        if (length <= TRAILER_BYTES || length > Integer.MAX_VALUE) {
             throw new CorruptFileException("a local file has been cut short");
+        }
+        if (file.get(CHECKSUM, length - TRAILER_BYTES) != checkOfName(path)) {
+            throw new CorruptFileException("a local file wasn't written under its name");
         }
         new FileRef(new Address.Inline(new byte[0]), (int) length, file.get(CHECKSUM, length - Integer.BYTES), 0, 0)
                 .verifyMapped(file);
+    }
+
+    private static byte[] bytesOf(int check) {
+        return ByteBuffer.allocate(Integer.BYTES)
+                .order(CHECKSUM.order())
+                .putInt(check)
+                .array();
+    }
+
+    private static int checkOfName(Path path) {
+        CRC32C crc = new CRC32C();
+        crc.update(path.getFileName().toString().getBytes(StandardCharsets.UTF_8));
+        return (int) crc.getValue();
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.MappedFiles.Route;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
@@ -14,6 +15,7 @@ import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.KeyedFile;
 import almanac.format.KeyedFileWriter;
+import almanac.format.Output;
 import almanac.server.compress.CompressingStore;
 import almanac.server.store.Neighbours;
 import almanac.server.store.Trash;
@@ -22,11 +24,16 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -105,6 +112,56 @@ class CopyFolderTest {
                     .isEqualTo(CONTENT);
             Files.delete(onlyFile());
         }
+    }
+
+    @Test
+    void madeFileThatAPowerCutLeftUnderAnotherNameIsNotTrusted() throws IOException {
+        Consumer<Output> content = output -> output.write(CONTENT, CONTENT.length);
+        copies(NOBODY, 0).make("index/1", CONTENT.length, content).join();
+        assertThat(copies(NOBODY, 0).find("index/1").join().toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(CONTENT);
+
+        Files.move(onlyFile(), folder.resolve("index-2"));
+        assertThatThrownBy(copies(NOBODY, 0).find("index/2")::join).hasCauseInstanceOf(MissingObjectException.class);
+    }
+
+    @Test
+    void madeFileWhoseCheckLeavesOutItsNameIsNotTrusted() throws IOException {
+        CRC32C crc = new CRC32C();
+        crc.update(CONTENT);
+        ByteBuffer file = ByteBuffer.allocate(CONTENT.length + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        Files.write(
+                folder.resolve("index-1"),
+                file.put(CONTENT).putInt((int) crc.getValue()).array());
+
+        assertThatThrownBy(copies(NOBODY, 0).find("index/1")::join).hasCauseInstanceOf(MissingObjectException.class);
+    }
+
+    @Test
+    void spilledFilesKeepTheirBytesInOneMappingWhileOthersComeAndGo() throws IOException {
+        CopyFolder copies = copies(NOBODY, 0);
+        Random random = new Random(1);
+        IdentityHashMap<MemorySegment, byte[]> kept = new IdentityHashMap<>();
+        for (int file = 0; file < 3000; file++) {
+            byte[] bytes = new byte[1 + random.nextInt(3000)];
+            random.nextBytes(bytes);
+            MemorySegment spilled = copies.spill(bytes).join();
+            if (file % 2 == 0) {
+                kept.put(spilled.asSlice(0), bytes);
+            }
+            if (file % 1000 == 999) {
+                System.gc();
+            }
+        }
+
+        kept.forEach((spilled, bytes) ->
+                assertThat(spilled.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(bytes));
+        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                .filteredOn(line -> line.contains(folder.getFileName().toString()))
+                .hasSize(1);
+        assertThat(folder).isEmptyDirectory();
+        assertThatThrownBy(copies(NOBODY, Long.MAX_VALUE / 2).spill(CONTENT)::join)
+                .matches(MappedFiles::isFull);
     }
 
     private CopyFolder restarted() throws IOException {

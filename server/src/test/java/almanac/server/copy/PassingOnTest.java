@@ -143,7 +143,7 @@ class PassingOnTest {
         mayEnd.complete(null);
 
         try (FileChannel file = offered.join()) {
-            assertThat(file.size()).isEqualTo(1 + Integer.BYTES);
+            assertThat(file.size()).isEqualTo(1 + 2 * Integer.BYTES);
         }
     }
 

@@ -1,0 +1,168 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static almanac.engine.simulation.Scene.file;
+import static almanac.engine.simulation.Scene.starting;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.access.Grant;
+import almanac.engine.access.Tokens;
+import almanac.engine.catalog.EditPolicy;
+import almanac.engine.catalog.Placement;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.format.Keys;
+import almanac.reference.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What is asked of a table while some of its copies are loading, behind or gone. */
+class TimelyLookupsTest {
+    @Test
+    void holderThatIsStillLoadingPassesLookupsOn() {
+        Scene.largeForADay(scene -> {
+            Machine loading = scene.cluster.machine("serve-1");
+            holdDownloads(scene, loading);
+            scene.replace("", file(40, "1"));
+            long version = scene.put("k0", "a=2");
+            scene.outside.sleep(1000);
+
+            long start = scene.cluster.world.nowMillis();
+            assertThat(lookUp(scene, loading, TABLE, version, 2000).rows().cells(0))
+                    .containsExactly("2");
+            assertThat(scene.cluster.world.nowMillis() - start).isLessThan(100);
+        });
+    }
+
+    @Test
+    void copyThatMissedStagingPassesOnALookupOfALaterEdit() {
+        Scene.largeForADay(scene -> {
+            Machine behind = scene.cluster.machine("serve-1");
+            scene.replace("", file(40, "1"));
+            scene.awaitCopy(behind);
+            holdDownloads(scene, behind);
+            scene.replace("", file(50, "2"));
+            long version = scene.put("k0", "a=3");
+
+            assertThat(lookUp(scene, behind, TABLE, version, 2000).rows().cells(0))
+                    .containsExactly("3");
+            assertThat(lookUp(scene, behind, TABLE, 0, 2000).version()).isEqualTo(version);
+        });
+    }
+
+    @Test
+    void tokenOfAnUnknownTableIsRefusedInTimeWithoutThePointerService() {
+        Scene.small(scene -> {
+            scene.network.holdRequests(message -> message.to().equals(Network.POINTER));
+            for (Machine machine : List.of(scene.front, scene.cluster.machine("serve-1"))) {
+                assertRefusedWithin(scene, machine, 2000, 2050);
+                assertRefusedWithin(scene, machine, 50, 550);
+            }
+        });
+    }
+
+    @Test
+    void nodeThatStartedWithoutThePointerServiceRefusesInTime() {
+        Scene.small(scene -> {
+            scene.network.holdRequests(message -> message.to().equals(Network.POINTER));
+            scene.front.crash();
+            scene.front.start();
+            assertRefusedWithin(scene, scene.front, 50, 550);
+        });
+    }
+
+    @Test
+    void loweringCopiesKeepsOneThatAnswers() {
+        for (int dead = 0; dead < 3; dead++) {
+            int place = dead;
+            Scene.large(scene -> {
+                scene.replace("", file(20, "1"));
+                String down = holders(scene).get(place);
+                scene.cluster.machine(down).crash();
+                scene.outside.sleep(8000);
+                scene.call(engine ->
+                        engine.tables().configure(TABLE, new Caller("admin", "one"), 1, null, EditPolicy.UNSET));
+                scene.cluster.within(
+                        20_000, "one copy is left", () -> holders(scene).size() == 1);
+
+                assertThat(holders(scene)).doesNotContain(down);
+                assertThat(lookUp(scene, scene.front, TABLE, 1, 2000).rows().cells(0))
+                        .containsExactly("1");
+            });
+        }
+    }
+
+    @Test
+    void nodeWhoseDiskIsFullOfFilesThatNoTableNamesBecomesReady() {
+        Scene.largeForADay(scene -> {
+            Machine away = scene.cluster.machine("serve-1");
+            scene.replace("", file(100, "1"));
+            scene.awaitCopy(away);
+            away.crash();
+            scene.replace("", file(100, "2"));
+            away.files.put("old", new byte[1 << 20]);
+            away.start();
+            away.disk.capacityBytes = 1 << 20;
+
+            scene.cluster.within(30_000, "it is ready", () -> away.engine.isReady());
+            assertThat(Scene.copy(away, "k0").rows().cells(0)).containsExactly("2");
+        });
+    }
+
+    @Test
+    @KnownBug("reads-15")
+    void patchNeedsNoDownloadOfTheTableWhenEveryCopyIsLost() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(100, "1"));
+            scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+            scene.outside.sleep(5000);
+            scene.network.holdRequests(starting("stream"));
+
+            assertThatCode(() -> scene.patch("k0", "a=2")).doesNotThrowAnyException();
+        });
+    }
+
+    @Test
+    @KnownBug("guards-known31")
+    void nodeThatReachesNoOtherRefusesARevokedToken() {
+        Scene.small(scene -> {
+            Machine alone = scene.cluster.machine("serve-1");
+            Tokens.Issued token = scene.call(engine -> {
+                engine.tenants().create(TABLE.tenant());
+                return engine.tokens().issue(TABLE.tenant(), Grant.Access.READ, null, "token", "salt");
+            });
+            scene.outside.sleep(1000);
+            scene.isolate(alone);
+            RevocationsTest.revoke(scene, token);
+            scene.outside.sleep(30_000);
+
+            assertThat(alone.engine.tokens().recognize(token.token())).isNull();
+        });
+    }
+
+    private static void assertRefusedWithin(Scene scene, Machine machine, long waitMillis, long mostMillis) {
+        long start = scene.cluster.world.nowMillis();
+        assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, machine, new TableName("acme", "new"), 7, waitMillis));
+        assertThat(scene.cluster.world.nowMillis() - start).isLessThan(mostMillis);
+    }
+
+    private static void holdDownloads(Scene scene, Machine machine) {
+        scene.network.holdRequests(
+                starting("stream").and(message -> message.from().equals(machine.id)));
+    }
+
+    private static Answer lookUp(Scene scene, Machine machine, TableName table, long minVersion, long waitMillis) {
+        Lookups.Lookup lookup = new Lookups.Lookup(table, Keys.of(List.of("k0")), minVersion, waitMillis);
+        return scene.outside.await(machine.serve(engine -> Readers.lookUp(engine, lookup)));
+    }
+
+    private static List<String> holders(Scene scene) {
+        return scene.cluster.pointers.get(Placement.FAMILY, TABLE.toString()).holders();
+    }
+}
