@@ -1,6 +1,7 @@
 package almanac.format;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public final class Notes {
     private static final int FORMAT_2 = 8;
     private static final int HAS_ERASED_ROW = 16;
 
-    /** Of one place. It counts only while the place keeps that version. */
+    /** Of one place. But for its value from before, it counts only while the place keeps that version. */
     static final class Note {
         long version;
         boolean clash;
@@ -166,6 +167,12 @@ public final class Notes {
         return new Notes(cellCount).read(ValueAt.of(stored)).erasedRow.isRow();
     }
 
+    /** Whether they have a value from before that a later edit of the key may take on. */
+    public static boolean haveLastingValue(Value stored, int cellCount) {
+        Notes known = new Notes(cellCount).read(ValueAt.of(stored));
+        return IntStream.range(ROW, cellCount).anyMatch(place -> known.lasting(place) != null);
+    }
+
     /** Such notes are written only to hide earlier ones. */
     public static boolean areEmpty(Value stored) {
         return ValueAt.of(stored).hasBytesOf(NONE);
@@ -228,6 +235,16 @@ public final class Notes {
     @Nullable
     Note of(int place, long version) {
         return hasNotes && version > 0 && notes[place - ROW].version == version ? notes[place - ROW] : null;
+    }
+
+    /**
+     * The note of a place whose value the last file took over, whatever has been edited since. Its value from before
+     * lasts until an upload meets the key.
+     */
+    @Nullable
+    Note lasting(int place) {
+        Note note = notes[place - ROW];
+        return hasNotes && deletedAt == 0 && note.version > 0 && note.before != null ? note : null;
     }
 
     /** Writes one key's notes after another. They start like an {@link Entry}, with a number and a version. */

@@ -30,6 +30,7 @@ public final class PurgedNotes {
         }
         for (int place = Notes.ROW; place < cellCount; place++) {
             Notes.Note note = known.of(place, place == Notes.ROW ? entry.rowEditedAt() : entry.cellVersions()[place]);
+            note = note != null ? note : known.lasting(place);
             if (note != null) {
                 note.eraseBefore();
                 out.add(place, note);

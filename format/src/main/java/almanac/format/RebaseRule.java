@@ -211,11 +211,14 @@ public final class RebaseRule {
         long file = valueIn(fresh, freshCells, place);
         boolean agrees = Places.same(fresh.bytes, file, now.bytes, edit);
         Note note = known.of(source, version);
+        Note former = null;
         if (note == null) {
             boolean agreed = inOld.wasBefore(now.bytes, edit);
+            // The last file may be an odd one, so a value that is saved again keeps what was there before it.
+            former = agreed && agrees ? known.lasting(source) : null;
             note = presumed.presume(presumedBefore, source, version, agreed, now.bytes, edit);
         }
-        Note compared = note.before != null ? note : inOld;
+        Note compared = former != null ? former : note.before != null ? note : inOld;
         Note next = notes[place - Notes.ROW];
         next.setBlank(version);
         agreeing[place - Notes.ROW] = agrees;

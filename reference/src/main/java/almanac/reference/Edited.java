@@ -14,41 +14,43 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row the table's
  * @param places by column, or by {@link Place#ROW}
+ * @param met the places as the last upload that met the key left them
  * @param editedAt the version of the last edit
  * @param replacedAt that of the last put, delete or clear
  */
 public record Edited(
         @Nullable Map<String, String> row,
         Map<String, Place> places,
+        Map<String, Place> met,
         Deletion deletion,
         long editedAt,
         long replacedAt) {
     /** A key that follows the file. */
     public static Edited not(@Nullable Map<String, String> fileRow) {
-        return new Edited(fileRow, Map.of(), Deletion.NONE, 0, 0);
+        return new Edited(fileRow, Map.of(), Map.of(), Deletion.NONE, 0, 0);
     }
 
     /** @param whole has every column of the table */
     public Edited put(long version, Map<String, String> whole, @Nullable Map<String, String> fileRow) {
         Map<String, Place> held = written(version, whole, fileRow);
         held.put(Place.ROW, written(version, Place.ROW, whole, fileRow));
-        return new Edited(whole, held, Deletion.NONE, version, version);
+        return new Edited(whole, held, met, Deletion.NONE, version, version);
     }
 
     /** The row must be there. */
     public Edited patch(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {
         Map<String, String> patched = new TreeMap<>(Objects.requireNonNull(row));
         patched.putAll(cells);
-        return new Edited(patched, written(version, cells, fileRow), deletion, version, replacedAt);
+        return new Edited(patched, written(version, cells, fileRow), met, deletion, version, replacedAt);
     }
 
     public Edited delete(long version, @Nullable Map<String, String> fileRow) {
         Map<String, Place> held = Map.of(Place.ROW, written(version, Place.ROW, null, fileRow));
-        return new Edited(null, held, deletion.saved(fileRow == null), version, version);
+        return new Edited(null, held, met, deletion.saved(fileRow == null), version, version);
     }
 
     public Edited clear(long version, @Nullable Map<String, String> fileRow) {
-        return new Edited(fileRow, Map.of(), Deletion.NONE, version, version);
+        return new Edited(fileRow, Map.of(), met, Deletion.NONE, version, version);
     }
 
     /** As if the edits after a version had been made over that row of the file, and no upload had met them yet. */
@@ -58,7 +60,7 @@ public record Edited(
                 ? Place.written(place.value(), place.version(), Place.valueIn(fileRow, name))
                 : place);
         Deletion saved = isDeletion() && editedAt > after ? deletion.saved(fileRow == null) : deletion;
-        return new Edited(row, held, saved, editedAt, replacedAt);
+        return new Edited(row, held, after == 0 ? Map.of() : met, saved, editedAt, replacedAt);
     }
 
     public boolean isHeld() {
@@ -83,7 +85,12 @@ public record Edited(
     /** @param names the new name of each column that gets one */
     public Edited renamed(Map<String, String> names) {
         return new Edited(
-                row == null ? null : renamed(row, names), renamed(places, names), deletion, editedAt, replacedAt);
+                row == null ? null : renamed(row, names),
+                renamed(places, names),
+                renamed(met, names),
+                deletion,
+                editedAt,
+                replacedAt);
     }
 
     /** With these places over a row, whose cells are empty in columns that it lacks. */
@@ -91,6 +98,7 @@ public record Edited(
             @Nullable Map<String, String> beneath,
             Collection<String> columns,
             Map<String, Place> held,
+            Map<String, Place> asMet,
             Deletion remembered) {
         boolean deleted = held.values().stream().anyMatch(place -> place.has(null));
         Map<String, String> next = deleted ? null : beneath;
@@ -102,7 +110,7 @@ public record Edited(
                 next.put(column, place == null ? below.getOrDefault(column, "") : place.value());
             }
         }
-        return new Edited(next, held, deleted ? remembered : Deletion.NONE, editedAt, replacedAt);
+        return new Edited(next, held, asMet, deleted ? remembered : Deletion.NONE, editedAt, replacedAt);
     }
 
     private Map<String, Place> written(long version, Map<String, String> cells, @Nullable Map<String, String> fileRow) {

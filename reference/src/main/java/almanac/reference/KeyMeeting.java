@@ -51,7 +51,7 @@ final class KeyMeeting {
     private void sort(String name, Place place) {
         boolean isLater = place.version() > incoming.base();
         if (name.equals(Place.ROW) || incoming.columns().contains(name)) {
-            (isLater ? later : earlier).put(name, place);
+            (isLater ? later : earlier).put(name, place.succeeding(before.met().get(name), inFile(name)));
             return;
         }
         boolean stays = isLater
@@ -96,7 +96,8 @@ final class KeyMeeting {
         if (before.isDeletion() && fileRow != null) {
             deletion = deletion.metByKey(later.isEmpty());
         }
-        Edited after = before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, deletion);
+        Edited after =
+                before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, held, deletion);
         countOverwritten(ended, after);
         return after;
     }
@@ -132,6 +133,7 @@ final class KeyMeeting {
                         held.isEmpty() ? fileRow : orWhole(overFile ? fileRow : source.row()),
                         incoming.columns(),
                         held,
+                        source.met(),
                         isLater ? source.deletion().saved(fileRow == null) : source.deletion());
         countOverwritten(earlier, after);
         return after;

@@ -44,10 +44,10 @@ public final class Meeting {
             losesValue |= meeting.losesValue;
             mayLoseValue |= meeting.mayLoseValue;
         });
-        edits.values().removeIf(edited -> !edited.isHeld());
+        edits.values().removeIf(edited -> !edited.isHeld() && edited.met().isEmpty());
     }
 
-    /** The keys that are held afterwards. */
+    /** The keys that are held afterwards, and cleared ones that no upload has met yet. */
     public Map<String, Edited> edits() {
         return Collections.unmodifiableMap(edits);
     }

@@ -32,6 +32,13 @@ public record Place(
         return Objects.equals(value, other);
     }
 
+    /** A value that the last file took over, that was saved again and that this file has too keeps what was there before. */
+    Place succeeding(@Nullable Place met, @Nullable String inFile) {
+        return met != null && met.version != version && value != null && met.has(value) && has(compared) && has(inFile)
+                ? new Place(value, version, met.compared, agreedMillis, clashes)
+                : this;
+    }
+
     /** Whether a file with this value ends the edit by the rule's first two lines. */
     boolean settles(@Nullable String inFile, long nowMillis, long settleMillis) {
         return agreedMillis != null

@@ -163,9 +163,14 @@ public final class TableCommands {
         @Override
         protected Exit run(Table table) {
             Commit purged = table.purge(idempotencyKey.options());
+            long oldest = purged.json().required("oldest_version").asLong();
+            String later = oldest > purged.version()
+                    ? " It was edited meanwhile: to erase rows that were deleted after version " + purged.version()
+                            + ", purge it again."
+                    : "";
             output.result(
                     purged.json(),
-                    () -> "Purged " + table.name() + ". Its history begins at version " + purged.version() + ".");
+                    () -> "Purged " + table.name() + ". Its history begins at version " + oldest + "." + later);
             return Exit.OK;
         }
     }

@@ -89,6 +89,23 @@ class KeyKindsTest extends ApiContract {
     }
 
     @Test
+    void patchHoldsASpellingThatTheRowHasAlready() {
+        http.post(table + "/replace?match=ignore_case", "user,team\nALICE,red\n")
+                .ok();
+        http.patch(table + "/rows/alice", "{'user':'ALICE'}").ok();
+
+        assertHas(http.post(table + "/replace", "user,team\nAlice,red\n").ok(), "{'kept_edits':1,'clashes':1}");
+        assertThat(cells("user", "alice")).containsExactly("ALICE");
+
+        http.patch(table + "/rows/alice", "{'user':'ALICE'}").ok();
+        assertHas(
+                http.post(table + "/replace?on_clash=file", "user,team\nAlice,red\n")
+                        .ok(),
+                "{'kept_edits':1,'overwritten_edits':0}");
+        assertThat(cells("user", "alice")).containsExactly("ALICE");
+    }
+
+    @Test
     void spellingThatWasChangedInAnExportIsSavedAsAnEdit() {
         http.post(table + "/replace?match=ignore_case", "user,team\nalice,red\n")
                 .ok();

@@ -7,7 +7,6 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Problem;
 import almanac.format.KeyKind;
-import almanac.format.Row;
 import almanac.format.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,17 +43,7 @@ final class EditedRow {
         return cells;
     }
 
-    /** A patch that only repeats the key's spelling doesn't hold it. */
-    static void dropRepeatedKey(Schema schema, Row current, Map<Integer, byte[]> cells) {
-        KeyKind kind = schema.kind();
-        if (kind != null) {
-            cells.entrySet()
-                    .removeIf(cell -> kind.columns().contains(cell.getKey())
-                            && Arrays.equals(cell.getValue(), current.cells()[cell.getKey()]));
-        }
-    }
-
-    /** A put spells the key as its row does, or else as it was addressed. */
+    /** A put spells the key as its row does, or else as it was addressed. An exact key has no spelling for a patch to hold. */
     private static void spellKey(Edit edit, Schema schema, KeyKind kind, Map<Integer, byte[]> cells) {
         List<String> spelling = new ArrayList<>(kind.cellsOf(edit.key()));
         byte[] stored = checked(kind.stored(spelling), edit, kind);
@@ -65,6 +54,9 @@ final class EditedRow {
                 spelling.set(index, new String(named, UTF_8));
                 if (!Arrays.equals(stored, kind.stored(spelling))) {
                     throw otherKey(schema.columns().get(column));
+                }
+                if (edit.op() == Edit.Op.PATCH && kind.match() == KeyKind.Match.EXACT) {
+                    cells.remove(column);
                 }
             } else if (edit.op() == Edit.Op.PUT) {
                 cells.put(column, spelling.get(index).getBytes(UTF_8));

@@ -23,6 +23,15 @@ public sealed interface Outcome {
     @JsonTypeName("Committed")
     record Committed(long version) implements Outcome {}
 
+    /**
+     * A purge's end. An earlier build stored it as {@link Committed}.
+     *
+     * @param through the version from which the table was written anew. Rows that were deleted after it are not erased
+     * @param oldestVersion the one at which the history now begins
+     */
+    @JsonTypeName("Erased")
+    record Erased(long through, long oldestVersion) implements Outcome {}
+
     @JsonTypeName("Refused")
     record Refused(Problem problem) implements Outcome {}
 

@@ -62,7 +62,7 @@ public final class PurgeOperations {
                     runs.edits(),
                     runs.outcomes(),
                     purge.guards().getFirst().generation());
-            return new Outcome.Committed(table.version());
+            return new Outcome.Erased(runs.first(), table.version());
         });
     }
 

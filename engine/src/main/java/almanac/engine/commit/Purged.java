@@ -2,10 +2,13 @@ package almanac.engine.commit;
 
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.ClearedKeys;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
+import almanac.format.Key;
 import almanac.format.Layer;
 import almanac.format.MergeCursor;
+import almanac.format.Notes;
 import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
@@ -13,7 +16,9 @@ import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * A table's edits and outcomes, written anew so that they name nothing from before its purge. Like a rebase it goes in rounds,
  * each of which takes what was committed during the last, and the committer does the final one.
  *
+ * @param first the version that the first round read, whose deleted rows the purge erases
  * @param through the version that it covers
  * @param seen the runs that the table had then, of edits and of outcomes
  */
-public record Purged(long through, List<Run> seen, List<Run> edits, List<Run> outcomes) {
-    public static final Purged NOTHING = new Purged(0, List.of(), List.of(), List.of());
+public record Purged(long first, long through, List<Run> seen, List<Run> edits, List<Run> outcomes) {
+    public static final Purged NOTHING = new Purged(0, 0, List.of(), List.of(), List.of());
 
     /** What the next round would read. */
     public long bytesBehind(Snapshot snapshot) {
@@ -45,21 +51,44 @@ public record Purged(long through, List<Run> seen, List<Run> edits, List<Run> ou
     /** Without {@code objects}, all new files stay inline. */
     public Purged advance(Node node, Table table, @Nullable Supplier<ObjectWriter> objects) {
         Snapshot snapshot = table.snapshot();
-        // In the oldest run, an entry that holds nothing hides nothing, and would only keep its key.
-        Run moreEdits = rewrite(node, table, unseen(snapshot.edits()), objects, (at, out) -> {
-            if (at.version() > through && (through > 0 || !at.value().holdsNothing())) {
-                out.add(at.key(), at.value());
-            }
+        List<Run> unseenEdits = unseen(snapshot.edits());
+        Run moreEdits = rewrite(node, table, unseenEdits, objects, slice -> {
+            Set<Key> needless = through > 0 ? Set.of() : needlessClears(node, table, unseenEdits, slice);
+            return (at, out) -> {
+                if (at.version() > through && !needless.contains(at.key())) {
+                    out.add(at.key(), at.value());
+                }
+            };
         });
         Run moreOutcomes = rewrite(
                 node,
                 table,
                 unseen(snapshot.outcomes()),
                 objects,
-                (at, out) -> out.add(at.key(), Remembered.withoutRows(at.value(), at.version())));
+                _ -> (at, out) -> out.add(at.key(), Remembered.withoutRows(at.value(), at.version())));
         List<Run> all = new ArrayList<>(snapshot.edits());
         all.addAll(snapshot.outcomes());
-        return new Purged(table.version(), all, with(edits, moreEdits), with(outcomes, moreOutcomes));
+        return new Purged(
+                through == 0 ? table.version() : first,
+                table.version(),
+                all,
+                with(edits, moreEdits),
+                with(outcomes, moreOutcomes));
+    }
+
+    /**
+     * In the oldest run, an entry that holds nothing hides nothing, and would only keep its key. It stays for a note that
+     * outlasts edits, if the last file has the key anyway.
+     */
+    private static Set<Key> needlessClears(Node node, Table table, List<Run> edits, Slice slice) {
+        return ClearedKeys.needless(
+                node,
+                table,
+                Run.layers(edits),
+                slice,
+                table.version(),
+                (noted, cellCount) ->
+                        Notes.haveLastingValue(noted, cellCount) && !Notes.areOfErasedRow(noted, cellCount));
     }
 
     /** From the first that is new or was merged, so that what it holds is hidden by all that hid it before. */
@@ -80,11 +109,12 @@ public record Purged(long through, List<Run> seen, List<Run> edits, List<Run> ou
             Table table,
             List<Run> runs,
             @Nullable Supplier<ObjectWriter> objects,
-            BiConsumer<MergeCursor, RunBuffer> copy) {
+            Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copier) {
         List<Layer> layers = Run.layers(runs);
         int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
         RunWriter output = new RunWriter(node, objects, table.hash(), bits);
         for (Slice slice : Slice.ALL.split(bits)) {
+            BiConsumer<MergeCursor, RunBuffer> copy = copier.apply(slice);
             MergeCursor cursor =
                     node.layers().open(layers, table.hash(), slice, objects == null ? Lane.PROMPT : Lane.BULK);
             output.add(slice.index(), node.compute(() -> {

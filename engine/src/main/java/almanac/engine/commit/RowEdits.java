@@ -288,11 +288,9 @@ final class RowEdits {
     }
 
     private Entry patch(Entry current, @Nullable Row file, Map<Integer, byte[]> cells) {
-        Row row = current.over(file);
-        if (row == null) {
+        if (current.over(file) == null) {
             throw ErrorCode.ROW_NOT_FOUND.because("There is no row to patch. Put the whole row instead.");
         }
-        EditedRow.dropRepeatedKey(table.schema(), row, cells);
         return current.patch(version, cells);
     }
 

@@ -11,17 +11,15 @@ import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Staging;
+import almanac.engine.storage.ClearedKeys;
 import almanac.engine.storage.Label;
-import almanac.engine.storage.Nearby;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
-import almanac.engine.storage.SliceReader;
 import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.engine.upload.Upload;
 import almanac.format.FileLayer;
 import almanac.format.Key;
-import almanac.format.KeyBatch;
 import almanac.format.KeyHash;
 import almanac.format.Layer;
 import almanac.format.MergeCursor;
@@ -30,11 +28,8 @@ import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import almanac.format.Table;
-import almanac.format.Value;
-import almanac.format.Values;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -166,30 +161,21 @@ public final class Compactor {
     }
 
     /**
-     * Keys whose edits have all ended long ago. In the oldest run, their entries hide nothing. One whose row a purge has
-     * erased keeps its entry, so that the next upload meets the key and ends that note.
+     * Keys whose edits have all ended long ago. In the oldest run, their entries hide nothing. One with a note that
+     * outlasts edits keeps its entry, so that the next upload meets the key and ends that note.
      */
     private Set<Key> needlessClears(Table table, List<Layer> layers, Slice slice, long through) {
         if (through == 0) {
             return Set.of();
         }
-        SliceReader reader = node.slices(table.hash(), Nearby.NONE, Lane.BULK);
-        KeyBatch cleared = reader.walk(
-                        layers,
-                        slice,
-                        at -> at.version() <= through && at.value().holdsNothing())
-                .keys();
-        Values notes = reader.find(Run.layers(table.base().notes()), slice, cleared);
-        return node.compute(() -> {
-            Set<Key> keys = new HashSet<>();
-            for (int index = 0; index < cleared.count(); index++) {
-                Value noted = notes.get(index);
-                if (noted == null || !Notes.areOfErasedRow(noted, table.schema().cellCount())) {
-                    keys.add(cleared.key(index));
-                }
-            }
-            return keys;
-        });
+        return ClearedKeys.needless(
+                node,
+                table,
+                layers,
+                slice,
+                through,
+                (noted, cellCount) ->
+                        Notes.areOfErasedRow(noted, cellCount) || Notes.haveLastingValue(noted, cellCount));
     }
 
     /** Opens a claim only if the output needs objects of its own. */

@@ -28,7 +28,7 @@ import java.util.List;
 /**
  * Purges a table: writes it anew without its deleted rows, and commits that without a history and without a new version.
  * The cleaner then erases all that the table wrote before. Edits go on meanwhile, and a row whose deletion
- * they clear stays. Tasks only.
+ * they clear stays. One that they delete is in the files just written, so it is left to the next purge. Tasks only.
  */
 public final class Purges {
     private static final int ATTEMPTS = 3;
@@ -44,8 +44,7 @@ public final class Purges {
         this.log = log;
     }
 
-    /** Returns the version at which the history now begins. */
-    public long purge(TableName name, Caller caller) {
+    public Outcome.Erased purge(TableName name, Caller caller) {
         Request request = Request.of(caller, new Purge("purge"));
         KeyedWrites keyed = new KeyedWrites(node, log.writes()::send);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -61,8 +60,11 @@ public final class Purges {
                 outcome = log.inSlot(name, () -> attempt(name, request));
             }
             switch (outcome) {
+                case Outcome.Erased erased -> {
+                    return erased;
+                }
                 case Outcome.Committed(long version) -> {
-                    return version;
+                    return new Outcome.Erased(version, version);
                 }
                 case Outcome.Refused refused -> throw new AlmanacException(refused.problem());
                 default -> {}

@@ -5,10 +5,13 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.commit.Edit;
 import almanac.engine.history.Reads;
 import almanac.engine.upload.UploadResult;
 import almanac.reference.Count;
+import almanac.reference.KnownBug;
 import almanac.reference.RuleCase;
 import java.util.Collection;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rule for edits from before an upload. {@code -Dsimulation.histories=5000} plays more random histories. */
 class EarlierEditsTest {
@@ -50,6 +54,60 @@ class EarlierEditsTest {
                         Scene.largeForADay(story);
                     }
                 }));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "put odd put odd",
+                "put odd putDuringOdd",
+                "put returned put odd",
+                "put odd put odd put odd",
+                "put odd put returned odd",
+                "put odd delete put odd wait",
+                "put odd put purge odd",
+                "put odd clear purge put odd"
+            })
+    void oddFileCostsNoEditThatIsSavedAgainBetweenItsSendings(String steps) {
+        assertSavedRowsOutlast(steps);
+    }
+
+    @Test
+    @KnownBug("core1-1-first-save")
+    void oddFileCostsNoEditThatFirstRepeatsItBetweenItsSendings() {
+        assertSavedRowsOutlast("odd put odd");
+    }
+
+    private static void assertSavedRowsOutlast(String steps) {
+        Scene.small(scene -> {
+            List<String> keys = List.of("added", "changed");
+            String[] usual = {"id,a", "changed,usual"};
+            String[] odd = {"id,a", "added,saved", "changed,saved"};
+            Runnable put = () -> keys.forEach(key -> scene.put(key, "a=saved"));
+            scene.replace("", usual);
+            for (String step : steps.split(" ")) {
+                switch (step) {
+                    case "put" -> put.run();
+                    case "odd" -> scene.replace("", odd);
+                    case "returned" ->
+                        scene.replace("base=" + scene.ledger.now().version(), odd);
+                    case "delete" -> keys.forEach(scene::delete);
+                    case "clear" -> keys.forEach(key -> scene.send(scene.edit(TABLE, Edit.Op.CLEAR, key)));
+                    case "purge" ->
+                        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+                    case "wait" -> scene.passHours(24);
+                    default -> {
+                        Scene.OpenUpload upload = scene.open("", odd);
+                        put.run();
+                        upload.finish();
+                    }
+                }
+            }
+
+            scene.replace("", usual);
+
+            assertThat(scene.rows()).containsExactly("added,saved", "changed,saved");
+        });
     }
 
     @Test

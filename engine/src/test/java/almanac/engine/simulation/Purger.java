@@ -6,6 +6,7 @@ import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Role;
 import almanac.engine.commit.Edit;
+import almanac.engine.commit.Outcome;
 import almanac.reference.Edited;
 import java.util.List;
 import java.util.Map;
@@ -76,13 +77,15 @@ final class Purger {
     }
 
     /** The {@link Auditor} has seen that no row changed. */
-    private void check(Ledger ledger, int firstStep, Model before, long version) {
+    private void check(Ledger ledger, int firstStep, Model before, Outcome.Erased reply) {
         Model purged = ledger.lastPurged();
         assertThat(ledger.purgedStep).as("the step of the purge").isGreaterThan(firstStep);
-        assertThat(version).isBetween(before.version(), purged.version());
-        Set<String> due = new TreeSet<>(before.edited().keySet());
+        assertThat(List.of(before.version(), reply.through(), reply.oldestVersion(), purged.version()))
+                .isSorted();
+        Set<String> due = new TreeSet<>(ledger.at(reply.through()).edited().keySet());
         ledger.since(firstStep)
                 .limit(ledger.purgedStep - firstStep + 1L)
+                .filter(table -> table.version() >= reply.through())
                 .forEach(table -> due.removeIf(key ->
                         !table.edited().getOrDefault(key, Edited.not(null)).isDeletion()));
         assertThat(due).as("deleted rows").noneMatch(purged.file()::containsKey);

@@ -11,10 +11,13 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.commit.Edit;
+import almanac.engine.commit.Outcome;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.upload.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -193,6 +196,34 @@ class PurgesTest {
     }
 
     @Test
+    void purgeEndsAmidDeletionsAndItsVersionCoversOnlyRowsThatItErased() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(400));
+            Map<String, Long> deleted = new TreeMap<>(Map.of("k0", scene.delete("k0")));
+            Network.Hold hold = scene.network.holdRequests(
+                    Scene.starting("Write").and(message -> message.from().equals("build-2")));
+            CompletableFuture<Outcome.Erased> purged = scene.cluster
+                    .machine("build-2")
+                    .serve(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            while (!purged.isDone()) {
+                String key = "k" + deleted.size();
+                deleted.put(key, scene.delete(key));
+                if (deleted.size() == 30) {
+                    hold.release();
+                }
+            }
+            long version = scene.outside.await(purged).through();
+
+            deleted.values().removeIf(at -> at > version);
+            deleted.keySet().forEach(key -> clear(scene, key));
+
+            assertThat(deleted).containsKey("k0");
+            assertThat(scene.rows()).noneMatch(row -> deleted.containsKey(row.split(",", 2)[0]));
+        });
+    }
+
+    @Test
     void rowStaysWhoseClearIsMergedAwayDuringAPurge() {
         Scene.large(scene -> {
             scene.auditor.stop();
@@ -218,7 +249,7 @@ class PurgesTest {
             int rows = scene.rows().size();
             Network.Hold hold = scene.network.holdRequests(
                     Scene.starting("Write").and(message -> message.from().equals("build-2")));
-            CompletableFuture<Long> purged = scene.cluster
+            CompletableFuture<Outcome.Erased> purged = scene.cluster
                     .machine("build-2")
                     .serve(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
             List<Ask> asks = new ArrayList<>();
@@ -231,7 +262,7 @@ class PurgesTest {
                 }
             }
 
-            assertThat(scene.outside.await(purged)).isGreaterThan(versions.get(28));
+            assertThat(scene.outside.await(purged).oldestVersion()).isGreaterThan(versions.get(28));
             awaitErased(scene, "secret-");
             restartAll(scene);
             assertThat(scene.rows()).hasSize(rows + asks.size());
@@ -306,14 +337,15 @@ class PurgesTest {
     }
 
     private static long purge(Scene scene, String key) {
-        return scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", key)));
+        return scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", key)))
+                .through();
     }
 
     /** Makes edits once a purge has written the table anew. Returns the rows just before it commits. */
     private static List<String> purgeDuring(Scene scene, Runnable edits) {
         Network.Hold hold = scene.network.holdRequests(
                 message -> message.from().equals("build-2") && message.what().startsWith("Write"));
-        CompletableFuture<Long> purged = scene.cluster
+        CompletableFuture<Outcome.Erased> purged = scene.cluster
                 .machine("build-2")
                 .serve(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
         scene.cluster.within(60_000, "the purge is ready", () -> hold.count() > 0);

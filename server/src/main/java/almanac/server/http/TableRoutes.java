@@ -111,7 +111,7 @@ final class TableRoutes {
         Caller caller = exchange.caller();
         return exchange.withoutFields(() -> exchange.run(
                 () -> requireNonNull(engine.builder()).purges().purge(table, caller),
-                version -> Reply.json(fields("version", version, "oldest_version", version))));
+                erased -> Reply.json(fields("version", erased.through(), "oldest_version", erased.oldestVersion()))));
     }
 
     private CompletableFuture<Reply> list(Exchange exchange) {
