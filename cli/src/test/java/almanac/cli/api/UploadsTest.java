@@ -5,18 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.server.net.PeerNetwork;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -36,6 +43,64 @@ class UploadsTest extends ApiContract {
                         .ok())
                 .isEqualTo(first);
         keyed.post(table + "/replace", DEARER).fails(422, "idempotency_key_reused");
+    }
+
+    @Test
+    void digestInATrailerThatWasNotAnnouncedIsRefused() throws IOException {
+        String digest = "crc32c=:AAAAAA==:";
+        String edits = "{\"edits\":[{\"op\":\"delete\",\"key\":\"a\"}]}";
+        replace("", PRICES).ok();
+        Vertx vertx = PeerNetwork.eventLoops(1);
+        try {
+            HttpClientAgent client = vertx.createHttpClient(new HttpClientOptions()
+                    .setProtocolVersion(HttpVersion.HTTP_2)
+                    .setHttp2ClearTextUpgrade(false));
+            for (Http node : List.of(http, via("build-1"))) {
+                for (var write : Map.of("/replace", DEARER, "/edits", edits).entrySet()) {
+                    String path = table + write.getKey();
+                    String body = write.getValue();
+                    try (Wire wire = Wire.request(node, "POST " + path, "Transfer-Encoding: chunked")) {
+                        wire.send("%x\r\n%s\r\n0\r\nContent-Digest: %s\r\n\r\n".formatted(body.length(), body, digest))
+                                .reply()
+                                .fails(400, "digest_mismatch");
+                    }
+                    HttpClientRequest request = client.request(
+                                    HttpMethod.POST,
+                                    node.node().getPort(),
+                                    node.node().getHost(),
+                                    path)
+                            .await();
+                    request.putHeader("Authorization", "Bearer " + node.token())
+                            .putHeader("Content-Length", "" + body.length())
+                            .write(body)
+                            .await();
+                    Future<Integer> status = request.response().map(HttpClientResponse::statusCode);
+                    endWithTrailer(request, "content-digest", digest);
+                    assertThat(status.await()).as("HTTP/2, " + path).isEqualTo(400);
+                }
+            }
+        } finally {
+            vertx.close().await();
+        }
+        assertThat(http.get(table).version()).isOne();
+    }
+
+    /** Vert.x's client sends no trailers itself. */
+    private static void endWithTrailer(HttpClientRequest request, String name, String value) {
+        ChannelHandlerContext context =
+                ((ConnectionBase) request.connection()).channel().pipeline().context(Http2ConnectionHandler.class);
+        context.executor().execute(() -> {
+            ((Http2ConnectionHandler) context.handler())
+                    .encoder()
+                    .writeHeaders(
+                            context,
+                            (int) request.streamId(),
+                            new DefaultHttp2Headers().add(name, value),
+                            0,
+                            true,
+                            context.newPromise());
+            context.channel().flush();
+        });
     }
 
     @Test

@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 
 /** Refuses the ranges and conditions that a write doesn't support. One that was ignored would be a guard that is off. */
 final class Conditions {
+    static final String DIGEST_IN_TRAILER = "A digest in a trailer can't be checked. Send it as a header.";
+
     private static final List<CharSequence> RANGES = names("content-range", "range", "if-range");
     private static final List<CharSequence> OF_ROWS = names("if-match", "if-none-match");
     private static final List<CharSequence> OTHERS = names("if-unmodified-since", "if-modified-since", "if");
@@ -24,7 +26,7 @@ final class Conditions {
         refuse(headers, RANGES, "A body is always whole. To send a file in pieces, upload it in parts.");
         if (headers.contains(TRAILER)
                 && String.join(",", headers.getAll(TRAILER)).matches("(?i).*(digest|md5).*")) {
-            throw ErrorCode.UNKNOWN_OPTION.because("A digest in a trailer can't be checked. Send it as a header.");
+            throw ErrorCode.UNKNOWN_OPTION.because(DIGEST_IN_TRAILER);
         }
         String cure = "An edit of one row takes If-Match and If-None-Match. For an upload, declare a base.";
         refuse(headers, OTHERS, cure);

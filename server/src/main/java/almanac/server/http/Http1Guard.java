@@ -31,6 +31,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does two things for an HTTP/1 connection that Vert.x has no option for. It declines offers to upgrade to HTTP/2,
@@ -47,6 +48,9 @@ final class Http1Guard extends ChannelDuplexHandler {
 
     /** Those of the body in hand, which is paused while its token is checked. One read may bring tens of thousands. */
     private long chunksInCheck;
+
+    /** That of the request whose body is arriving. */
+    private @Nullable HttpRequest head;
 
     private int unanswered;
     private boolean inBody;
@@ -152,6 +156,7 @@ final class Http1Guard extends ChannelDuplexHandler {
         }
         used = true;
         if (message instanceof HttpRequest request) {
+            head = request;
             request.headers().remove(HttpHeaderNames.UPGRADE);
             if (unanswered++ > 0) {
                 waitingBytes.add(0L);
@@ -165,6 +170,10 @@ final class Http1Guard extends ChannelDuplexHandler {
             backlog.hold(Backlog.CHUNK_BYTES);
         } else if (!backlog.isStranger()) {
             releaseChunks();
+        }
+        if (message instanceof LastHttpContent end && head != null) {
+            Trailers.note(head, end);
+            head = null;
         }
         inBody = !(message instanceof LastHttpContent);
         context.fireChannelRead(message);

@@ -25,6 +25,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -148,6 +149,7 @@ public final class HttpApi {
             }
             return;
         }
+        Trailers.watch(request);
         Exchange exchange = new Exchange(request, context, capacity, Routes.split(path));
         requestsInHand.incrementAndGet();
         CompletableFuture<Reply> reply;
@@ -244,6 +246,10 @@ public final class HttpApi {
         exchange.readOptions();
         HistoryRoutes.refuseUnframedExport(route, exchange.request);
         Conditions.refuseUnsupported(route, exchange.request.headers());
+        if (route.place() == Route.Place.BUILDER && exchange.request.version() == HttpVersion.HTTP_2) {
+            // A relay doesn't pass this length on.
+            Limits.checkUpload(/* rows= */ 0, exchange.contentLength());
+        }
         Supplier<CompletableFuture<Reply>> here = () -> route.handler().apply(exchange);
         return switch (route.place()) {
             case HERE -> here.get();

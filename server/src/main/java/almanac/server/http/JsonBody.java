@@ -84,7 +84,7 @@ final class JsonBody {
         exchange.request
                 .handler(this::add)
                 .exceptionHandler(_ -> whole.completeExceptionally(StreamedBody.cut()))
-                .endHandler(_ -> whole.complete(this))
+                .endHandler(_ -> end())
                 .resume();
         return whole;
     }
@@ -106,6 +106,15 @@ final class JsonBody {
         }
         chargedBytes += Math.max(0, more);
         chunks.add(chunk);
+    }
+
+    private void end() {
+        AlmanacException refusal = Trailers.refusal(exchange);
+        if (refusal != null) {
+            whole.completeExceptionally(refusal);
+        } else {
+            whole.complete(this);
+        }
     }
 
     private void watchProgress() {

@@ -16,6 +16,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import io.vertx.core.streams.ReadStream;
 import io.vertx.core.streams.WriteStream;
 import java.util.List;
@@ -118,7 +119,9 @@ final class Relay {
             onward.end();
             return;
         }
-        if (!request.headers().contains(HttpHeaders.CONTENT_LENGTH)) {
+        // In HTTP/2, trailers may follow a body of declared length. The builder must not have its end before them.
+        if (request.version() == HttpVersion.HTTP_2 || !request.headers().contains(HttpHeaders.CONTENT_LENGTH)) {
+            onward.headers().remove(HttpHeaders.CONTENT_LENGTH);
             onward.setChunked(true);
         }
         onward.continueHandler(_ -> exchange.inviteBody());
@@ -130,6 +133,10 @@ final class Relay {
                 })
                 .handler(charged(paced(request, onward, () -> !request.isEnded())))
                 .endHandler(_ -> {
+                    AlmanacException refusal = Trailers.refusal(exchange);
+                    if (refusal != null) {
+                        done.completeExceptionally(refusal);
+                    }
                     // Once it is done, chunks are dropped. An end after that would pass for a whole file, or give the
                     // pool a connection on which the builder still awaits the rest.
                     if (!done.isDone()) {

@@ -156,6 +156,10 @@ final class StreamedBody implements Body {
 
     private void end() {
         failUnlessTokenHolds();
+        AlmanacException refusal = Trailers.refusal(exchange);
+        if (refusal != null) {
+            fail(refusal);
+        }
         ended = true;
         takeWhatThereIs();
         if (whole != null && !asked && failure == null && ready.size() == 1) {
