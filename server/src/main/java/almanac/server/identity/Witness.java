@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Cbor;
 import almanac.engine.catalog.Identity;
+import almanac.format.CorruptFileException;
 import almanac.server.store.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,7 +42,7 @@ public final class Witness {
 
     public Witness(Path folder) throws IOException {
         file = folder.resolve(FILE);
-        point = Files.exists(file) ? parse(Files.readAllBytes(file)) : null;
+        point = Files.exists(file) ? parse(read(file)) : null;
         saved = point;
     }
 
@@ -106,6 +107,15 @@ public final class Witness {
         Path draft = Files.write(folder.resolve(FILE + ".new"), bytes, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         Disk.sync(folder);
+    }
+
+    /** Nothing, which is no sound content, if the disk can't give it. */
+    private static byte[] read(Path file) throws IOException {
+        try {
+            return Disk.readOrCorrupt(file);
+        } catch (CorruptFileException _) {
+            return new byte[0];
+        }
     }
 
     private @Nullable Point parse(byte[] bytes) {

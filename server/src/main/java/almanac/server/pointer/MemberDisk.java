@@ -148,7 +148,7 @@ final class MemberDisk {
         }
         try {
             PointerMap map =
-                    new PointerMap(Image.read(Files.readAllBytes(run.get().resolve(SNAPSHOT))), 0);
+                    new PointerMap(Image.read(Disk.readOrCorrupt(run.get().resolve(SNAPSHOT))), 0);
             for (LogSegmentPath segment : segments(run.get())) {
                 read(segment, entry -> replay(entry, map));
             }
@@ -163,7 +163,7 @@ final class MemberDisk {
     Optional<Image> snapshot() throws IOException {
         Path run = currentRun().orElse(null);
         try {
-            return run == null ? Optional.empty() : Optional.of(Image.read(Files.readAllBytes(run.resolve(SNAPSHOT))));
+            return run == null ? Optional.empty() : Optional.of(Image.read(Disk.readOrCorrupt(run.resolve(SNAPSHOT))));
         } catch (CorruptFileException e) {
             return Optional.empty();
         }

@@ -3,6 +3,7 @@ package almanac.server.store;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.ObjectStore;
+import almanac.format.CorruptFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 /** Whole reads and writes, and durable folders. */
 public final class Disk {
     private static final long LEAST_FREE_BYTES = 1 << 20;
+    private static final int READ_ATTEMPTS = 3;
 
     private Disk() {}
 
@@ -52,6 +54,27 @@ public final class Disk {
         ByteBuffer buffer = ByteBuffer.allocate(length);
         from(channel, position).fill(buffer);
         return buffer.flip();
+    }
+
+    /** As {@link #read}, where a disk's lasting error is damage like a bad checksum: a {@link CorruptFileException}. */
+    static ByteBuffer readOrCorrupt(FileChannel channel, long position, int length) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read(channel, position, length);
+            } catch (IOException e) {
+                if (attempt == READ_ATTEMPTS) {
+                    throw new CorruptFileException(
+                            "it can't be read from byte " + position + " (" + e.getMessage() + ")");
+                }
+            }
+        }
+    }
+
+    /** The same for a whole file. One that can't even be opened is no sign of damage. */
+    public static byte[] readOrCorrupt(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            return readOrCorrupt(channel, 0, Math.toIntExact(channel.size())).array();
+        }
     }
 
     static void write(FileChannel channel, long position, ByteBuffer bytes) throws IOException {

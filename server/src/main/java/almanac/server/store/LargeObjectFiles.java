@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.format.CorruptFileException;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -84,8 +83,8 @@ final class LargeObjectFiles {
 
     private static Seal sealOf(String name, Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
-            return Seal.read(name, Disk.from(channel, 0));
-        } catch (CorruptFileException | EOFException e) {
+            return Seal.read(name, header -> header.put(Disk.readOrCorrupt(channel, 0, Seal.HEADER_BYTES)));
+        } catch (CorruptFileException e) {
             return Seal.unreadable(name);
         }
     }

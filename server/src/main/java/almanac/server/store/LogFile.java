@@ -45,6 +45,8 @@ final class LogFile {
     /** More than a group, the zeros after it and one of the kernel's largest pages together. */
     private static final int TAIL_BYTES = 8 << 20;
 
+    private static final int SECTOR_BYTES = 4096;
+
     /** Bytes that are to be zeroed, and the record whose content they are, if that has a header. */
     private record Remains(int from, int to, Stored.@Nullable InLog record) {}
 
@@ -58,6 +60,8 @@ final class LogFile {
     private int zeroedTo;
     private volatile int size;
     private volatile boolean finished;
+    /** Whether it may hold records that this run doesn't know of. The disk may give them another day, so the file stays. */
+    private volatile boolean partlyUnknown;
 
     LogFile(Path path, FileChannel channel) {
         String name = path.getFileName().toString();
@@ -140,7 +144,7 @@ final class LogFile {
 
     /** The live records of a file that was just opened. What is left of deleted and torn ones is wiped later. */
     List<Stored.InLog> recover() throws IOException {
-        return scan(unwiped::add);
+        return scan(unwiped::add, () -> partlyUnknown = true);
     }
 
     /**
@@ -148,11 +152,17 @@ final class LogFile {
      * write and is left out; an earlier one was synced, so it stays known and is reported as corrupt when it is read.
      */
     List<Stored.InLog> scan() throws IOException {
-        return scan(_ -> {});
+        return scan(_ -> {}, () -> {});
     }
 
-    private List<Stored.InLog> scan(Consumer<Remains> toWipe) throws IOException {
-        ByteBuffer bytes = Disk.read(channel, 0, size);
+    private List<Stored.InLog> scan(Consumer<Remains> toWipe, Runnable onBadSector) throws IOException {
+        ByteBuffer bytes;
+        try {
+            bytes = Disk.readOrCorrupt(channel, 0, size);
+        } catch (CorruptFileException _) {
+            onBadSector.run();
+            return salvage(toWipe);
+        }
         List<Stored.InLog> records = decodeAll(bytes);
         int lastGroup = records.isEmpty() ? 0 : bytes.getInt(records.getLast().position() + GROUP_AT);
         List<Stored.InLog> live = new ArrayList<>();
@@ -179,6 +189,32 @@ final class LogFile {
         remains.stream().filter(left -> !isZero(bytes, left)).forEach(toWipe);
         // The zeros ahead were not counted as used while the file was written, so they aren't now.
         size = Math.min(size, expected);
+        return live;
+    }
+
+    /** The records whose headers can be read. None is taken for torn, since a bad sector looks the same. */
+    private List<Stored.InLog> salvage(Consumer<Remains> toWipe) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(size);
+        int badSectors = 0;
+        for (int at = 0; at < size; at += SECTOR_BYTES) {
+            try {
+                int length = Math.min(SECTOR_BYTES, size - at);
+                bytes.put(at, Disk.readOrCorrupt(channel, at, length), 0, length);
+            } catch (CorruptFileException e) {
+                if (++badSectors > Math.max(1, size / SECTOR_BYTES / 2)) {
+                    throw new IOException("most of " + path + " is unreadable: " + e.getMessage(), e);
+                }
+            }
+        }
+        LOG.warn("{} has {} unreadable sectors; a peer must supply what was there", path, badSectors);
+        List<Stored.InLog> live = new ArrayList<>();
+        for (Stored.InLog record : decodeAll(bytes)) {
+            if (bytes.get(record.position() + STATE_AT) == DELETED) {
+                toWipe.accept(contentOf(record));
+            } else {
+                live.add(record);
+            }
+        }
         return live;
     }
 
@@ -225,11 +261,11 @@ final class LogFile {
     }
 
     boolean isDead() {
-        return finished && liveBytes.get() == 0;
+        return finished && !partlyUnknown && liveBytes.get() == 0;
     }
 
     boolean isSparse() {
-        return finished && liveBytes.get() < size / 4;
+        return finished && !partlyUnknown && liveBytes.get() < size / 4;
     }
 
     FileChannel channel() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.PointerStore.Swap;
+import almanac.server.identity.Witness;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,17 @@ class MemberDiskTest {
             Files.write(snapshot, bytes);
             assertThat(swaps(disk)).isEmpty();
         }
+    }
+
+    /** A folder in a file's place can be opened, and fails each read. */
+    @Test
+    void filesThatCannotBeReadCountAsDamaged() throws IOException {
+        Files.createDirectories(folder.resolve("run-1/snapshot"));
+        Files.createDirectory(folder.resolve(Witness.FILE));
+
+        assertThat(new MemberDisk(folder).load()).isEmpty();
+        assertThat(new MemberDisk(folder).snapshot()).isEmpty();
+        assertThat(new Witness(folder).point()).isNull();
     }
 
     @Test

@@ -13,6 +13,8 @@ final class FailingChannel extends FileChannel {
     private final FileChannel file;
     boolean failsNextSync;
     boolean failsNextWrite;
+    /** The sector that starts here fails every read. */
+    long badSector = -4096;
 
     FailingChannel(FileChannel file) {
         this.file = file;
@@ -88,6 +90,9 @@ final class FailingChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer into, long position) throws IOException {
+        if (position < badSector + 4096 && position + into.remaining() > badSector) {
+            throw new IOException("Input/output error");
+        }
         return file.read(into, position);
     }
 

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,26 @@ class LogFailureTest {
 
         assertThat(Files.readString(path, ISO_8859_1)).doesNotContain("content-deleted");
         assertThat(afterARestart()).containsExactly("kept");
+    }
+
+    @Test
+    void badSectorCostsOnlyTheRecordsInItAndNothingIsDestroyedForIt() throws IOException {
+        List<Stored.InLog> records = new ArrayList<>();
+        while (log.size() < 4 * 4096) {
+            records.add(append("object" + records.size()));
+        }
+        byte[] before = Files.readAllBytes(path);
+        disk.badSector = 3 * 4096;
+        log.finish();
+
+        assertThat(log.recover())
+                .containsAll(records.stream()
+                        .filter(record -> record.position() < 3 * 4096 - 100)
+                        .toList());
+        log.wipeDeleted();
+        log.wipeDeleted();
+        assertThat(log.isDead()).isFalse();
+        assertThat(Files.readAllBytes(path)).isEqualTo(before);
     }
 
     private Stored.InLog append(String name) throws IOException {
