@@ -3,10 +3,24 @@ package almanac.engine.catalog;
 import almanac.engine.Cbor;
 import java.util.function.Function;
 
-/** The records of one type: those whose keys start with a prefix. */
-public record Family<T>(String prefix, Class<T> type, Function<T, byte[]> encoder, Function<byte[], T> decoder) {
+/**
+ * The records of one type: those whose keys start with a prefix.
+ *
+ * @param staysDecoded whether the mirror keeps a value once it is read. Of the families of one prefix, at most one may
+ */
+public record Family<T>(
+        String prefix, Class<T> type, Function<T, byte[]> encoder, Function<byte[], T> decoder, boolean staysDecoded) {
+    public Family(String prefix, Class<T> type, Function<T, byte[]> encoder, Function<byte[], T> decoder) {
+        this(prefix, type, encoder, decoder, true);
+    }
+
     public static <T> Family<T> of(String prefix, Class<T> type) {
         return new Family<>(prefix, type, Cbor::encode, bytes -> Cbor.decode(bytes, 0, type));
+    }
+
+    /** For values that take far more memory than their bytes. */
+    public Family<T> decodedForEachRead() {
+        return new Family<>(prefix, type, encoder, decoder, false);
     }
 
     public String key(String name) {

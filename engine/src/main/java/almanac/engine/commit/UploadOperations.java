@@ -2,7 +2,9 @@ package almanac.engine.commit;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Ids;
+import almanac.engine.Limits;
 import almanac.engine.Node;
+import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore;
@@ -10,6 +12,7 @@ import almanac.engine.port.PointerStore;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Rebaser;
 import almanac.engine.rewrite.Replacement;
+import almanac.engine.rewrite.TooWideException;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
 import almanac.engine.upload.UploadResult;
@@ -32,6 +35,9 @@ final class UploadOperations {
 
     /** A builder that hasn't caught up with the edits in so many rounds never will, unless they wait. */
     private static final int MAX_ROUNDS = 10;
+
+    /** A round here may write this part of a run's file. The one that can't be left to the builder may write a whole one. */
+    private static final int ROUND_SHARE = 4;
 
     private final Node node;
     private final History history;
@@ -92,7 +98,15 @@ final class UploadOperations {
                         > (long) LAST_ROUND_SLICES * node.sizes().sliceBytes()) {
             return new Outcome.Behind();
         }
-        return end(commit.upload(), commit.guards(), () -> rebaseAndReplace(commit));
+        try {
+            return end(commit.upload(), commit.guards(), () -> rebaseAndReplace(commit));
+        } catch (TooWideException _) {
+            if (soFar.rounds() < MAX_ROUNDS) {
+                return new Outcome.Behind();
+            }
+            throw Budget.tooMany("The table's rows are edited faster than the upload can rebase them: its last round"
+                    + " may write " + roundBytes(soFar) + " bytes. Try again when there are fewer edits.");
+        }
     }
 
     Outcome commit(Operation.CommitEdits commit) {
@@ -116,6 +130,8 @@ final class UploadOperations {
                     upload,
                     file.built(),
                     Rebased.nothing(upload.terms(node.clock().millisInStep()), /* reportMayStop= */ false));
+        } catch (TooWideException _) {
+            return null;
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
                 throw e;
@@ -145,13 +161,13 @@ final class UploadOperations {
         if (!draft.guard(guards)) {
             return new Outcome.Fenced();
         }
+        Outcome outcome = replay != null ? replay : remember(upload, decide.get());
         draft.transaction().delete(guards.getFirst());
         if (replay != null) {
             // A twin of this upload under the same key got there first.
             draft.remember(ownKey, new Remembered(upload.aborted()));
-            return replay;
         }
-        return remember(upload, decide.get());
+        return outcome;
     }
 
     private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
@@ -205,7 +221,12 @@ final class UploadOperations {
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
         draft.authorize(upload.request());
         upload.check(table, replacement);
-        return new Rebaser(node, draft.name(), replacement, null).advance(table, soFar);
+        return new Rebaser(node, draft.name(), replacement, roundBytes(soFar)).advance(table, soFar);
+    }
+
+    private long roundBytes(Rebased soFar) {
+        return Math.max(
+                Limits.LIGHT_BYTES, node.sizes().runFileBytes() / (soFar.rounds() < MAX_ROUNDS ? ROUND_SHARE : 1));
     }
 
     private Outcome.Ended replaceBase(Upload upload, Replacement built, Rebased rebased, @Nullable String digest) {

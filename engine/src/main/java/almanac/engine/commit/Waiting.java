@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A write in a table's queue, with about the memory that it holds. */
 record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outcome> outcome) {
-    /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in. */
+    /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
     boolean mayOvertake() {
         return switch (write.operation()) {
             case Operation.Compact _,
@@ -13,7 +13,6 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
                     Operation.Wipe _,
                     Operation.Relocate _,
                     Operation.CommitUpload _,
-                    Operation.CommitEdits _,
                     Operation.CloseUpload _ -> true;
             default -> false;
         };

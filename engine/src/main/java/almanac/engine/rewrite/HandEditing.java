@@ -8,10 +8,13 @@ import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Portions;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.format.Base;
+import almanac.format.Cells;
 import almanac.format.Entry;
 import almanac.format.Key;
 import almanac.format.Row;
@@ -33,9 +36,14 @@ import org.jspecify.annotations.Nullable;
 /** Turns {@link HandEdits} into the entries of a table's next version, unless later writes conflict with them. Tasks only. */
 public final class HandEditing {
     private static final int KEYS_AT_ONCE = 4096;
+    /** For the rows that the changes meet, which may have grown since the base. */
+    private static final long READ_BYTES = 16 << 20;
+
     private static final int NAMED_CONFLICTS = 5;
     private static final int LISTED_CONFLICTS = 100;
     private static final int LISTED_BYTES = 64 << 10;
+
+    private record Found(Map<Key, Value> held, Map<Key, byte[]> file) {}
 
     private final Node node;
     private final TableName name;
@@ -50,6 +58,7 @@ public final class HandEditing {
     private final RunBuffer entries = new RunBuffer();
     private final List<String> named = new ArrayList<>();
     private final List<Map<String, Object>> listed = new ArrayList<>();
+    private long entryBytes;
     private long listedBytes;
     private long conflicts;
 
@@ -77,14 +86,26 @@ public final class HandEditing {
         }
         Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
         List<Key> keys = List.copyOf(changes.keySet());
-        for (int from = 0; from < keys.size(); from += KEYS_AT_ONCE) {
-            List<Key> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
-            Map<Key, Value> held =
-                    node.layers().find(Run.layers(table.snapshot().edits()), some, lane);
-            Map<Key, byte[]> file = node.fileRows().find(FileRows.Source.of(name, table), some, lane);
+        Portions portions =
+                new Portions(node.layers(), new Budget(node.scheduler(), node.id(), READ_BYTES).open(name.tenant()));
+        for (int from = 0; from < keys.size(); ) {
+            List<Key> next = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+            Portions.Portion<Found> portion = portions.next(
+                    next.size(),
+                    (reader, count) -> new Found(
+                            reader.find(Run.layers(table.snapshot().edits()), next.subList(0, count), lane),
+                            node.fileRows()
+                                    .find(reader, FileRows.Source.of(name, table), next.subList(0, count), lane)));
+            List<Key> some = next.subList(0, portion.count());
+            Found found = portion.rows();
+            from += some.size();
             node.compute(() -> {
                 for (Key key : some) {
-                    enter(key, Objects.requireNonNull(changes.get(key)), held.get(key), file.get(key));
+                    enter(
+                            key,
+                            Objects.requireNonNull(changes.get(key)),
+                            found.held().get(key),
+                            found.file().get(key));
                 }
                 return true;
             });
@@ -106,15 +127,16 @@ public final class HandEditing {
                 .toArray();
         Map<Key, HandEdits.Change> changes = new TreeMap<>();
         for (HandEdits.Change change : edits.changes()) {
+            List<String> before = lost.length == 0 ? null : cellsOf(change.before());
+            List<String> after = lost.length == 0 ? null : cellsOf(change.after());
             for (int cell : lost) {
-                String was = change.before() == null ? "" : change.before().get(cell);
-                if (change.after() != null && !change.after().get(cell).equals(was)) {
+                if (after != null && !after.get(cell).equals(before == null ? "" : before.get(cell))) {
                     throw conflict("The file changes the column "
                             + Problem.quote(edits.columns().get(cell)) + ", which was removed after version " + base
                             + ". Export the table again.");
                 }
             }
-            changes.put(Key.of(table.hash(), change.key().getBytes(UTF_8)), change);
+            changes.put(Key.of(table.hash(), change.key()), change);
         }
         return changes;
     }
@@ -125,8 +147,8 @@ public final class HandEditing {
         Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
         Row row = entry.over(file);
         List<String> now = row == null ? null : row.texts();
-        List<String> before = inColumns(change.before(), null);
-        List<String> after = inColumns(change.after(), now);
+        List<String> before = inColumns(cellsOf(change.before()), null);
+        List<String> after = inColumns(cellsOf(change.after()), now);
         boolean isDroppedByAFile = now == null && entry.rowEditedAt() <= base;
         Map<Integer, byte[]> patch = new HashMap<>();
         List<Integer> contested = new ArrayList<>();
@@ -144,7 +166,7 @@ public final class HandEditing {
             }
         }
         if (!contested.isEmpty()) {
-            note(change.key(), contested, now, after);
+            note(new String(change.key(), UTF_8), contested, now, after);
         } else if (after == null) {
             long since = entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version;
             entries.add(key, Entry.delete(version, since, columns.size()));
@@ -162,7 +184,17 @@ public final class HandEditing {
             throw conflict("With its later changes, row " + Problem.quote(key.text()) + " would have more than "
                     + Limits.ROW_BYTES + " bytes. Shorten it in the file.");
         }
-        entries.add(key, entry);
+        Value value = entry.encode();
+        entryBytes += value.bytes().length;
+        if (entryBytes > Limits.BATCH_WRITE_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("The edits of the rows that the file changes would hold more than "
+                    + (Limits.BATCH_WRITE_BYTES >> 20) + " MiB. Export the table again, and change fewer rows.");
+        }
+        entries.add(key, value);
+    }
+
+    private static @Nullable List<String> cellsOf(byte @Nullable [] stored) {
+        return stored == null ? null : Cells.decode(stored);
     }
 
     /** The columns that the file lacks are taken from {@code others}, or else are empty. */

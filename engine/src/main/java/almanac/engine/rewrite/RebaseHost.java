@@ -45,6 +45,7 @@ public final class RebaseHost {
             List<Run> runs,
             @Nullable List<Run> named,
             boolean corrects,
+            int leastBits,
             int partition)
             implements Call<Round.Met> {
         static Meet of(TableName name, Round round, int partition) {
@@ -57,6 +58,7 @@ public final class RebaseHost {
                     round.runs(),
                     round.named(),
                     round.corrects(),
+                    round.leastBits(),
                     partition);
         }
 
@@ -67,7 +69,13 @@ public final class RebaseHost {
 
         private Round round() {
             return new Round(
-                    new Table(Snapshot.decode(snapshot), Base.decode(base)), replacement, soFar, runs, named, corrects);
+                    new Table(Snapshot.decode(snapshot), Base.decode(base)),
+                    replacement,
+                    soFar,
+                    runs,
+                    named,
+                    corrects,
+                    leastBits);
         }
     }
 
@@ -104,7 +112,9 @@ public final class RebaseHost {
             }
             Batches batches =
                     new Batches(node, meet.table(), round.table(), round.replacement(), nearby, ObjectStore.Lane.BULK);
-            return round.meet(node, batches, meet.partition(), memoryBytes / 2);
+            return round.meet(node, batches, meet.partition(), round.partitionBytes(node.sizes()));
+        } catch (TooWideException _) {
+            throw ErrorCode.UNAVAILABLE.because("That part of a rebase is too large for a reply.");
         } catch (CorruptFileException | CompletionException | InternalError unreadable) {
             // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
             onDamage.accept(meet.table());

@@ -58,11 +58,27 @@ public final class Rebaser {
     private final Replacement replacement;
     private final @Nullable Supplier<ObjectWriter> objects;
 
+    private final long packBytes;
     private long holdsUntilMillis = Long.MAX_VALUE;
     private boolean isStopped;
 
-    /** The committer gives no {@code objects}: its output goes into the pack. */
-    public Rebaser(Node node, TableName name, Replacement replacement, @Nullable Supplier<ObjectWriter> objects) {
+    /** A builder's, which saves its output a partition at a time. */
+    public Rebaser(Node node, TableName name, Replacement replacement, Supplier<ObjectWriter> objects) {
+        this(node, name, replacement, objects, Long.MAX_VALUE);
+    }
+
+    /** The committer's, whose output goes into the pack. Past {@code packBytes} it throws {@link TooWideException}. */
+    public Rebaser(Node node, TableName name, Replacement replacement, long packBytes) {
+        this(node, name, replacement, null, packBytes);
+    }
+
+    private Rebaser(
+            Node node,
+            TableName name,
+            Replacement replacement,
+            @Nullable Supplier<ObjectWriter> objects,
+            long packBytes) {
+        this.packBytes = packBytes;
         this.node = node;
         this.name = name;
         this.replacement = replacement;
@@ -97,7 +113,7 @@ public final class Rebaser {
         List<Run> named = replacement.file().differences();
         return named.isEmpty()
                 ? soFar
-                : run(new Round(rehearsal.table(), replacement, soFar, soFar.seen(), named, true));
+                : run(new Round(rehearsal.table(), replacement, soFar, soFar.seen(), named, true, 0));
     }
 
     /** Makes the round that is under way fail soon. */
@@ -113,8 +129,8 @@ public final class Rebaser {
         }
         Merged merged = replacement.merged();
         Rebased planned = soFar.seen().isEmpty() ? plan(table, soFar, runs) : soFar;
-        return run(
-                new Round(table, replacement, planned, runs, merged == null ? null : List.of(merged.named()), false));
+        return run(new Round(
+                table, replacement, planned, runs, merged == null ? null : List.of(merged.named()), false, 0));
     }
 
     private static Rebased checked(Table table, Rebased rebased) {
@@ -170,7 +186,19 @@ public final class Rebaser {
         return new Batches(node, name, table, replacement, Nearby.NONE, objects == null ? Lane.PROMPT : Lane.BULK);
     }
 
-    private Rebased run(Round round) {
+    private Rebased run(Round first) {
+        for (Round round = first; ; round = round.finer(node.sizes())) {
+            try {
+                return attempt(round);
+            } catch (TooWideException e) {
+                if (objects == null) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Rebased attempt(Round round) {
         long startMillis = node.nowMillis();
         Work work = new Work(round);
         Rebased rebased = work.run();
@@ -203,6 +231,7 @@ public final class Rebaser {
         long storedBelow;
         long keys;
         long hostedKeys;
+        long writtenBytes;
 
         Work(Round round) {
             this.round = round;
@@ -230,6 +259,10 @@ public final class Rebaser {
             int atOnce = hosts.isEmpty() ? atOnceHere : Math.min(hosts.size(), 4 * atOnceHere);
             Tasks.forEach(node.scheduler(), 1 << partitionBits, atOnce, partition -> {
                 Round.Met met = meet(partition);
+                writtenBytes += met.bytes();
+                if (writtenBytes > packBytes) {
+                    throw new TooWideException();
+                }
                 keys += met.keys();
                 counts = counts.plus(met.counts());
                 storedBelow = Math.min(storedBelow, met.storedBelow());
@@ -267,7 +300,9 @@ public final class Rebaser {
                     hosts.removeIf(host::equals);
                 }
             }
-            return here.with(() -> round.storingBelow(storedBelow).meet(node, batches, partition, Long.MAX_VALUE));
+            long mostBytes =
+                    objects == null || round.isFinest(node.sizes()) ? packBytes : round.partitionBytes(node.sizes());
+            return here.with(() -> round.storingBelow(storedBelow).meet(node, batches, partition, mostBytes));
         }
     }
 }

@@ -2,7 +2,6 @@ package almanac.engine.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Settings;
 import almanac.engine.cluster.Weighed;
@@ -23,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param runs the edits, of which those after {@link Rebased#through} are met
  * @param named the file's rows of the only keys that meet their edits, or null if all do
  * @param corrects whether a rehearsal has met the same edits. Then all of them count, whatever their versions
+ * @param leastBits of its partitions, once fewer have turned out too wide; before that 0
  */
 record Round(
         Table table,
@@ -30,7 +30,8 @@ record Round(
         Rebased soFar,
         List<Run> runs,
         @Nullable List<Run> named,
-        boolean corrects) {
+        boolean corrects,
+        int leastBits) {
     /** A partition's entries are this part of a run's file. With all that it writes, it takes about two such files of memory. */
     private static final int PARTITION_SHARE = 4;
 
@@ -38,6 +39,9 @@ record Round(
     private static final int FEW_ENTRIES = 4096;
 
     private static final int FEW_PARTITIONS_BITS = 4;
+
+    /** A round with a partition that is too wide is repeated with so many more bits. */
+    private static final int FINER_BITS = 2;
 
     /**
      * What came of one partition. Its files are in memory.
@@ -68,12 +72,27 @@ record Round(
         return Math.clamp(forBytes, fewestBits(), sliceBits(sizes));
     }
 
-    /** The same round, once the report is known to stop at that place or before. */
-    Round storingBelow(long place) {
-        return new Round(table, replacement, soFar.withoutRuns(place), runs, named, corrects);
+    /** The same round in more partitions. */
+    Round finer(Settings.Sizes sizes) {
+        return new Round(table, replacement, soFar, runs, named, corrects, partitionBits(sizes) + FINER_BITS);
     }
 
-    /** Throws {@code UNAVAILABLE} once it has more than {@code mostBytes} to write. Tasks only. */
+    /** Whether it has a partition for each entry, so that more would not help. */
+    boolean isFinest(Settings.Sizes sizes) {
+        return partitionBits(sizes) >= Slice.bitsToSplit(walkedRows(), 1);
+    }
+
+    /** What a partition may have to write. Where the rows are known to be wide, all partitions come near it. */
+    long partitionBytes(Settings.Sizes sizes) {
+        return sizes.runFileBytes() / (leastBits == 0 ? 2 : PARTITION_SHARE);
+    }
+
+    /** The same round, once the report is known to stop at that place or before. */
+    Round storingBelow(long place) {
+        return new Round(table, replacement, soFar.withoutRuns(place), runs, named, corrects, leastBits);
+    }
+
+    /** Throws {@link TooWideException} once it has more than {@code mostBytes} to write. Tasks only. */
     Met meet(Node node, Batches batches, int index, long mostBytes) {
         Slice partition = new Slice(partitionBits(node.sizes()), index);
         Listing listing = new Listing(soFar.report(), node.sizes().sliceBytes(), partition);
@@ -84,7 +103,7 @@ record Round(
             keys += batch.keys.count();
             batches.feed(batch, ready -> meetings.hold(ready) <= mostBytes);
             if (meetings.bytes() > mostBytes) {
-                throw ErrorCode.UNAVAILABLE.because("That part of a rebase is too large for a reply.");
+                throw new TooWideException();
             }
         }
         long allKeys = keys;
@@ -131,13 +150,28 @@ record Round(
     }
 
     private int sliceBits(Settings.Sizes sizes) {
-        return Math.max(fewestBits(), Slice.bitsFor(Run.layers(walked()), sizes.sliceBytes()));
+        int forEntries = Slice.bitsFor(Run.layers(walked()), sizes.sliceBytes());
+        int forRows = Slice.bitsToSplit(keyedRowBytes(), sizes.runFileBytes() / PARTITION_SHARE);
+        return Math.max(fewestBits(), Math.max(forEntries, forRows));
+    }
+
+    /** About what the entries have of rows in keyed files, which are read for a whole slice at once. */
+    private long keyedRowBytes() {
+        long entries = walkedRows();
+        return Stream.of(table.base().file().layers(), replacement.file().layers(), Run.layers(replacement.carried()))
+                .flatMap(List::stream)
+                .map(Layer::files)
+                .mapToLong(files -> files.bytes() / Math.max(1, files.rows()) * Math.min(entries, files.rows()))
+                .sum();
     }
 
     private int fewestBits() {
-        long rows = walked().stream()
+        return Math.max(leastBits, Math.min(FEW_PARTITIONS_BITS, Slice.bitsToSplit(walkedRows(), FEW_ENTRIES)));
+    }
+
+    private long walkedRows() {
+        return walked().stream()
                 .mapToLong(run -> run.inserts().rows() + run.deletes().rows())
                 .sum();
-        return Math.min(FEW_PARTITIONS_BITS, Slice.bitsToSplit(rows, FEW_ENTRIES));
     }
 }

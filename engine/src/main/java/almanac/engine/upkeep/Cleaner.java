@@ -19,7 +19,7 @@ import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
 import almanac.engine.task.Troubles;
-import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadHead;
 import almanac.format.Address;
 import almanac.format.FileRef;
 import java.util.ArrayList;
@@ -225,9 +225,7 @@ public final class Cleaner {
     private Set<Long> openOwners() {
         Set<Long> open = new HashSet<>();
         node.catalog().list(Claims.Claim.FAMILY, "").forEach(claim -> open.add(claim.generation()));
-        node.catalog()
-                .list(Upload.FAMILY, "")
-                .forEach(upload -> open.add(upload.get().id()));
+        UploadHead.all(node.catalog()).forEach(upload -> open.add(upload.id()));
         return open;
     }
 

@@ -15,6 +15,7 @@ import almanac.engine.commit.Writes;
 import almanac.engine.task.Tasks;
 import almanac.engine.upload.Part;
 import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadHead;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.HashMap;
@@ -46,11 +47,13 @@ final class Strays {
                 catalog.swap(new Transaction().delete(claim.unchanged()));
             }
         }
-        for (Versioned<Upload> record : catalog.list(Upload.FAMILY, "")) {
-            Upload upload = record.get();
-            if (upload.resumable()
-                    ? isIdle(record)
-                    : isStray(record.key(), upload.progress().builder(), seen)) {
+        for (Versioned<UploadHead> head : catalog.list(UploadHead.FAMILY, "")) {
+            boolean isAbandoned = head.get().resumable()
+                    ? isIdle(head)
+                    : isStray(head.key(), head.get().progress().builder(), seen);
+            if (isAbandoned && catalog.holds(head.unchanged())) {
+                Versioned<Upload> record = head.get().record(catalog);
+                Upload upload = record.get();
                 Operation close = new Operation.CloseUpload(upload, record.unchanged(), upload.aborted());
                 node.scheduler()
                         .troubles()
@@ -76,7 +79,7 @@ final class Strays {
      */
     void forget(List<Versioned<Pointer>> vacant) {
         Catalog catalog = node.catalog();
-        Set<String> uploading = catalog.stream(Upload.FAMILY, "", "")
+        Set<String> uploading = catalog.stream(UploadHead.FAMILY, "", "")
                 .map(upload -> upload.get().table().toString())
                 .collect(Collectors.toSet());
         Tasks.forEach(node.scheduler(), vacant.size(), SWAPS_AT_ONCE, index -> {
@@ -128,7 +131,7 @@ final class Strays {
         }
     }
 
-    private boolean isIdle(Versioned<Upload> record) {
+    private boolean isIdle(Versioned<UploadHead> record) {
         long idleBefore = Horizon.of(node.catalog()).idleUploads().expiredBefore();
         return record.get().progress().state() == Upload.State.OPEN
                 && record.generation() < idleBefore

@@ -16,6 +16,7 @@ import almanac.engine.commit.Writes;
 import almanac.engine.quota.TenantLimits;
 import almanac.engine.task.Tasks;
 import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadHead;
 import java.util.List;
 
 /**
@@ -83,8 +84,9 @@ public final class TenantRemoval {
             if (attempt == ATTEMPTS) {
                 throw unfinished(record);
             }
-            for (Versioned<Upload> open : node.catalog().list(Upload.FAMILY, "")) {
-                if (open.get().table().equals(table)) {
+            for (UploadHead head : UploadHead.all(node.catalog())) {
+                Versioned<Upload> open = head.table().equals(table) ? head.record(node.catalog()) : null;
+                if (open != null && open.value() != null) {
                     writes.send(
                             table,
                             new Operation.CloseUpload(

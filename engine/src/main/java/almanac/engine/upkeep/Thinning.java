@@ -6,7 +6,7 @@ import almanac.engine.history.Remnant;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Tasks;
-import almanac.engine.upload.Upload;
+import almanac.engine.upload.UploadHead;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +77,8 @@ final class Thinning {
      * @param unnamed the owners that nothing named at the barrier
      */
     void delete(Set<Long> unnamed) {
-        Set<TableName> uploading = node.catalog().stream(Upload.FAMILY, "", "")
-                .map(upload -> upload.get().table())
-                .collect(Collectors.toSet());
+        Set<TableName> uploading =
+                UploadHead.all(node.catalog()).stream().map(UploadHead::table).collect(Collectors.toSet());
         List<Listed> garbage = new ArrayList<>();
         candidates.forEach((name, candidate) -> {
             if (!unnamed.contains(ObjectNames.owner(name))) {

@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
+import almanac.engine.admit.Charge;
 import almanac.engine.commit.Outcome;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore.Lane;
@@ -12,13 +13,14 @@ import almanac.engine.rewrite.HandEdits;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Replacement;
 import almanac.engine.storage.LocalTables;
+import almanac.format.Cells;
 import almanac.format.FileChanges;
 import almanac.format.Run;
 import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +28,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema its columns and key
  * @param rows its distinct keys
+ * @param bytes about what its edits take in memory
  */
 public record ChangedExport(Schema schema, HandEdits edits, long rows, long bytes, Preview preview) {
     /** Throws the refusal, if there is one, that follows from the base and the file alone. Tasks only. */
-    static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement file) {
-        Gathered gathered = new Gathered(file.schema().cellNames());
+    static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement file, Charge charge) {
+        Gathered gathered;
         Preview preview;
         try (History.Pinned base = new History(node).pin(upload.table(), upload.base())) {
             if (!base.table().schema().hasShapeOf(file.schema())) {
                 throw upload.mismatch(base.table().schema(), file.schema().columns());
             }
+            gathered = new Gathered(base.table().schema(), file.schema(), charge);
             preview = node.damage()
                     .explaining(
                             upload.table(), () -> Comparison.of(node, local, base.table(), file, List.of(), gathered));
@@ -44,7 +48,7 @@ public record ChangedExport(Schema schema, HandEdits edits, long rows, long byte
                 file.schema(),
                 new HandEdits(gathered.columns, gathered.changes),
                 file.file().rows(),
-                gathered.bytes,
+                gathered.bytes + (long) HandEdits.CHANGE_BYTES * gathered.changes.size(),
                 preview);
         upload.checkRows(export.baseRows(), file.file());
         gathered.checkLimits(preview);
@@ -94,19 +98,34 @@ public record ChangedExport(Schema schema, HandEdits edits, long rows, long byte
 
     /** It stops at the limits, and leaves the refusal until the guards have had their say. */
     private static final class Gathered implements Comparison.Listener {
+        /** The changes are held as they are, and then as a message or as entries. */
+        private static final int COPIES = 2;
+
         final List<String> columns;
+        final Charge charge;
+
+        /** For each of the file's cells, its position in the base. */
+        final int[] sources;
+
         final List<HandEdits.Change> changes = new ArrayList<>();
         long bytes;
 
-        Gathered(List<String> columns) {
-            this.columns = columns;
+        Gathered(Schema base, Schema file, Charge charge) {
+            this.columns = file.cellNames();
+            this.charge = charge;
+            List<String> own = base.cellNames();
+            this.sources = columns.stream()
+                    .mapToInt(column -> Schema.indexOf(own, column))
+                    .toArray();
         }
 
         @Override
-        public synchronized void differs(Preview.Sample row, int rowBytes) {
+        public synchronized void differs(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+            long rowBytes = (long) key.length + (old == null ? 0 : old.length) + (fresh == null ? 0 : fresh.length);
             bytes += rowBytes;
             if (changes.size() < Limits.HAND_EDITED_ROWS && bytes <= Limits.JSON_BYTES) {
-                changes.add(new HandEdits.Change(row.key(), cellsOf(row.before()), cellsOf(row.after())));
+                charge.add(COPIES * (rowBytes + HandEdits.CHANGE_BYTES));
+                changes.add(new HandEdits.Change(key, old == null ? null : inFileOrder(old), fresh));
             }
         }
 
@@ -120,15 +139,9 @@ public record ChangedExport(Schema schema, HandEdits edits, long rows, long byte
             }
         }
 
-        private @Nullable List<String> cellsOf(@Nullable Map<String, String> row) {
-            if (row == null) {
-                return null;
-            }
-            List<String> names = List.copyOf(row.keySet());
-            List<String> values = List.copyOf(row.values());
-            return columns.stream()
-                    .map(column -> values.get(Schema.indexOf(names, column)))
-                    .toList();
+        private byte[] inFileOrder(byte[] stored) {
+            List<String> cells = Cells.decode(stored);
+            return Cells.encode(Arrays.stream(sources).mapToObj(cells::get).toList());
         }
     }
 }

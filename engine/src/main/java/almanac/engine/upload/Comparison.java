@@ -44,7 +44,8 @@ final class Comparison {
 
     /** Hears of every row in which an export that came back differs, on any thread. */
     interface Listener {
-        void differs(Preview.Sample row, int bytes);
+        /** Each row is stored cells, in the columns of its own side. */
+        void differs(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh);
     }
 
     private final @Nullable Listener listener;
@@ -195,7 +196,7 @@ final class Comparison {
                 samples.get(kind).add(sample(key, old, fresh));
             }
             if (listener != null) {
-                listener.differs(sample(key, old, fresh), key.length + bytes);
+                listener.differs(key, old, fresh);
             }
         }
     }

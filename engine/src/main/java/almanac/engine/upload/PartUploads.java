@@ -9,7 +9,6 @@ import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
-import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.KeyedWrites;
@@ -33,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The client's side of an upload in parts: opening it, saving parts, and asking for the commit. */
 public final class PartUploads {
-    private static final int MAX_OPEN_PER_TABLE = 100;
 
     private record Open(String kind, UploadOptions options) {}
 
@@ -49,12 +47,14 @@ public final class PartUploads {
     private final RowParser parser;
 
     private final Resumer resumer;
+    private final Openings openings;
 
     public PartUploads(Node node, Writes writes, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
         this.node = node;
         this.keyed = new KeyedWrites(node, writes::send);
         this.log = log;
         this.parser = parser;
+        this.openings = new Openings(node.catalog());
         this.resumer = new Resumer(node, log, parser, isDiskSound);
     }
 
@@ -66,18 +66,19 @@ public final class PartUploads {
 
     public Outcome.Opened open(TableName table, Caller caller, UploadOptions options) {
         Upload draft = log.draft(table, Upload.Kind.IN_PARTS, Request.of(caller, new Open("open", options)), options);
-        keyed.checkUnlessRetried(table, draft.request(), () -> {
-            log.checkRoom(table);
-            if (Upload.of(node.catalog(), table).count() >= MAX_OPEN_PER_TABLE) {
-                throw Budget.tooMany(
-                        "The table has " + MAX_OPEN_PER_TABLE + " open uploads. Commit or abort some first.");
-            }
-        });
-        return switch (log.writes().send(table, new Operation.OpenUpload(draft, null))) {
-            case Outcome.Opened opened -> opened;
-            case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
-            default -> throw Request.keyReused();
-        };
+        try {
+            keyed.checkUnlessRetried(table, draft.request(), () -> {
+                log.checkRoom(table);
+                openings.begin(draft);
+            });
+            return switch (log.writes().send(table, new Operation.OpenUpload(draft, null))) {
+                case Outcome.Opened opened -> opened;
+                case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
+                default -> throw Request.keyReused();
+            };
+        } finally {
+            openings.end(draft);
+        }
     }
 
     /** Returns the part's number of rows once it is saved. */

@@ -73,19 +73,20 @@ final class Resumer {
         log.forgetEndedArrivals();
         ownAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
         excusedAttempts.keySet().removeIf(id -> !Upload.isRecorded(node.catalog(), id));
-        for (Versioned<Upload> record : node.catalog().list(Upload.FAMILY, "")) {
-            long id = record.get().id();
-            String tenant = record.get().table().tenant();
-            Upload.Progress progress = record.get().progress();
+        for (UploadHead upload : UploadHead.all(node.catalog())) {
+            long id = upload.id();
+            String tenant = upload.table().tenant();
+            Upload.Progress progress = upload.progress();
             if (node.members().isLeaving(progress.builder())
                     && !progress.attempts().isEmpty()) {
                 excusedAttempts.put(id, progress.attempts().getLast());
             }
-            boolean suspect = othersAttempts(record.get()).size() >= SUSPECT_ATTEMPTS;
+            boolean suspect = othersAttempts(id, progress).size() >= SUSPECT_ATTEMPTS;
             // An accepted commit can't be refused for want of a slot, so it waits for one.
-            boolean due = isDue(record.get()) && (!suspect || activeSuspects.isEmpty()) && !active.contains(id);
+            boolean due = isDue(upload) && (!suspect || activeSuspects.isEmpty()) && !active.contains(id);
             Charge slot = due ? log.trySlot(tenant) : null;
             if (slot != null) {
+                Versioned<Upload> record = upload.record(node.catalog());
                 active.add(id);
                 if (suspect) {
                     activeSuspects.add(id);
@@ -103,7 +104,7 @@ final class Resumer {
         }
     }
 
-    private boolean isDue(Upload upload) {
+    private boolean isDue(UploadHead upload) {
         String builder = upload.progress().builder();
         Members members = node.members();
         boolean orphaned = !members.isLive(builder) || !members.with(Role.BUILD).contains(builder);
@@ -114,17 +115,17 @@ final class Resumer {
                                 && builders.ranked(upload.table()).getFirst().equals(node.id())));
     }
 
-    private List<Long> othersAttempts(Upload upload) {
-        Long own = ownAttempts.get(upload.id());
-        return upload.progress().attempts().stream()
-                .filter(attempt -> !attempt.equals(own) && !attempt.equals(excusedAttempts.get(upload.id())))
+    private List<Long> othersAttempts(long id, Upload.Progress progress) {
+        Long own = ownAttempts.get(id);
+        return progress.attempts().stream()
+                .filter(attempt -> !attempt.equals(own) && !attempt.equals(excusedAttempts.get(id)))
                 .toList();
     }
 
     /** Each run has an epoch of its own, so that no two write an object of one name. */
     private void takeOn(Versioned<Upload> record) {
         Upload upload = record.get();
-        List<Long> attempts = new ArrayList<>(othersAttempts(upload));
+        List<Long> attempts = new ArrayList<>(othersAttempts(upload.id(), upload.progress()));
         attempts.add(ownAttempts.computeIfAbsent(upload.id(), _ -> Ids.next(node.scheduler())));
         Upload.Progress mine = upload.progress().passedTo(node.id(), attempts);
         // A conflict may be with this very swap, so the record decides.

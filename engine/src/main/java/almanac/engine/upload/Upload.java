@@ -13,7 +13,6 @@ import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Placement;
-import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Request;
 import almanac.engine.history.History;
@@ -46,7 +45,8 @@ public record Upload(
         EditPolicy policy,
         long base,
         Progress progress) {
-    public static final Family<Upload> FAMILY = Family.of("upload/", Upload.class);
+    public static final Family<Upload> FAMILY =
+            Family.of("upload/", Upload.class).decodedForEachRead();
 
     /** A record from 0.1.0 has no policy. */
     public Upload {
@@ -100,7 +100,10 @@ public record Upload(
 
     /** A table's uploads that haven't ended, as the mirror has them. */
     public static Stream<Upload> of(Catalog catalog, TableName table) {
-        return catalog.stream(FAMILY, "", "").map(Versioned::get).filter(upload -> upload.table.equals(table));
+        return UploadHead.all(catalog).stream()
+                .filter(head -> head.table().equals(table))
+                .map(head -> head.record(catalog).value())
+                .filter(Objects::nonNull);
     }
 
     /** Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. */

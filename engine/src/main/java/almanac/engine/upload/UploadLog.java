@@ -61,7 +61,7 @@ public final class UploadLog {
         this.node = node;
         this.writes = new UploadWrites(node, writes);
         this.quotas = quotas;
-        this.workshop = Workshop.of(node, this.writes, quotas, local);
+        this.workshop = Workshop.of(node, this.writes, quotas, budget, local);
         this.folds = new Folds(node, writes, workshop);
         this.barriers = new Barriers(node);
     }

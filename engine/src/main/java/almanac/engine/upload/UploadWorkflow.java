@@ -5,6 +5,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
@@ -244,7 +245,9 @@ final class UploadWorkflow {
 
     Outcome stageAndCommit(Replacement replacement, List<PointerStore.Condition> pins) {
         if (upload.options().asEdits()) {
-            return commitAsEdits(replacement);
+            try (Charge charge = workshop.budget().open(upload.table().tenant())) {
+                return commitAsEdits(replacement, charge);
+            }
         }
         Rebaser rebaser = new Rebaser(node, upload.table(), replacement, () -> objects);
         upload.check(checkedTable(), replacement);
@@ -299,8 +302,8 @@ final class UploadWorkflow {
         }
     }
 
-    private Outcome commitAsEdits(Replacement file) {
-        ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file);
+    private Outcome commitAsEdits(Replacement file, Charge charge) {
+        ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file, charge);
         if (!upload.options().dryRun()) {
             return workshop.writes().send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest));
         }

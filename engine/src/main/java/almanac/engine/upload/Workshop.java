@@ -2,6 +2,7 @@ package almanac.engine.upload;
 
 import almanac.engine.Node;
 import almanac.engine.Settings;
+import almanac.engine.admit.Budget;
 import almanac.engine.quota.Quotas;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
@@ -16,18 +17,20 @@ import almanac.format.FileLayer;
 record Workshop(
         UploadWrites writes,
         Quotas quotas,
+        Budget budget,
         Outbox outbox,
         Permits sorts,
         Permits largeSorts,
         long differenceBytes,
         LocalTables local,
         PreviousFiles previousFiles) {
-    static Workshop of(Node node, UploadWrites writes, Quotas quotas, LocalTables local) {
+    static Workshop of(Node node, UploadWrites writes, Quotas quotas, Budget budget, LocalTables local) {
         long memoryBytes = node.settings().cacheBytes();
         int sorts = Math.clamp(memoryBytes / 2 / node.sizes().keyedBytes(), 1, 8);
         return new Workshop(
                 writes,
                 quotas,
+                budget,
                 new Outbox(
                         node.scheduler(),
                         Math.max(memoryBytes, 4L * node.sizes().rowFileBytes())),

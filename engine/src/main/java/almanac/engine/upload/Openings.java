@@ -1,0 +1,48 @@
+package almanac.engine.upload;
+
+import almanac.engine.admit.Budget;
+import almanac.engine.catalog.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Limits a tenant's open uploads, whose records every node holds in memory. Tasks only. */
+final class Openings {
+    private static final int MAX_PER_TABLE = 100;
+    private static final int MAX_PER_TENANT = 1000;
+    private static final int MAX_TENANT_BYTES = 2 << 20;
+
+    private final Catalog catalog;
+
+    /** Those that this node has let in, and that the mirror may still lack. */
+    private final Map<Long, UploadHead> begun = new HashMap<>();
+
+    Openings(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** Throws 429 if the upload would be one too many. */
+    void begin(Upload draft) {
+        UploadHead head = UploadHead.of(draft);
+        List<UploadHead> open = Stream.concat(
+                        UploadHead.all(catalog).stream().filter(other -> !begun.containsKey(other.id())),
+                        begun.values().stream())
+                .filter(other -> other.table().tenant().equals(head.table().tenant()))
+                .toList();
+        if (open.stream().filter(other -> other.table().equals(head.table())).count() >= MAX_PER_TABLE) {
+            throw Budget.tooMany("The table has " + MAX_PER_TABLE + " open uploads. Commit or abort some first.");
+        }
+        if (open.size() >= MAX_PER_TENANT
+                || head.bytes() + open.stream().mapToLong(UploadHead::bytes).sum() > MAX_TENANT_BYTES) {
+            throw Budget.tooMany("A tenant may have " + MAX_PER_TENANT + " open uploads, with "
+                    + (MAX_TENANT_BYTES >> 20) + " MiB of names and options. Commit or abort some first.");
+        }
+        begun.put(head.id(), head);
+    }
+
+    /** The committer has answered, or has failed to. */
+    void end(Upload draft) {
+        begun.remove(draft.id());
+    }
+}

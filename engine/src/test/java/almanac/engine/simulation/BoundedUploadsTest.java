@@ -1,0 +1,117 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
+import almanac.engine.commit.Edit;
+import almanac.engine.upload.UploadResult;
+import almanac.format.Run;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An upload is bounded by what it becomes in memory, however few bytes it came as. */
+class BoundedUploadsTest {
+    private static final int ROWS = 200;
+    private static final String WIDE = "x".repeat(100_000);
+
+    @Test
+    void smallFileOverWidePatchedRowsIsRebasedByABuilderInParts() {
+        Scene.small(scene -> {
+            patchWideRows(scene);
+            Ask ask = scene.upload(TABLE, "", file("gone"));
+
+            UploadResult result = scene.call(engine -> Scene.replace(
+                    engine,
+                    ask,
+                    ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false)));
+
+            assertThat(result.edits().kept()).isEqualTo(ROWS);
+            assertThat(scene.rows()).hasSize(ROWS).allMatch(row -> row.endsWith(",ok,gone"));
+            assertReportIsInParts(scene, result);
+        });
+    }
+
+    @Test
+    void dryRunOverWidePatchedRowsIsRebasedInParts() {
+        Scene.small(scene -> {
+            patchWideRows(scene);
+
+            UploadResult result = scene.replace("dry_run=true", file(WIDE));
+
+            assertThat(result.edits().kept()).isEqualTo(ROWS);
+            assertReportIsInParts(scene, result);
+        });
+    }
+
+    @Test
+    void fileSavedAsEditsIsChargedToItsBuilder() {
+        Scene.small(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", file("1")).version();
+            String[] changed = file("y".repeat(10_000));
+            Charge others = scene.front.engine.budget().open("others");
+            others.force(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (1 << 20));
+
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> scene.send(scene.upload(TABLE, asEdits, changed)));
+
+            others.close();
+            assertThat(scene.send(scene.upload(TABLE, asEdits, changed))).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void tenantHasALimitedNumberOfOpenUploadsOverAllNames() {
+        Scene.small(scene -> {
+            long first = open(scene, new TableName("acme", "t0"), "");
+            IntStream.range(1, 1000).forEach(name -> open(scene, new TableName("acme", "t" + name), ""));
+
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> open(scene, TABLE, ""));
+
+            open(scene, new TableName("other", "t"), "");
+            scene.call(engine -> engine.builder().log().abort(new TableName("acme", "t0"), first));
+            open(scene, TABLE, "");
+        });
+    }
+
+    @Test
+    void optionsOfATenantsOpenUploadsHaveALimit() {
+        Scene.small(scene -> assertRefused(
+                ErrorCode.TOO_MANY_REQUESTS,
+                () -> IntStream.range(0, 300)
+                        .forEach(name -> open(scene, new TableName("acme", "t" + name), "key=" + "k".repeat(16_000)))));
+    }
+
+    private static long open(Scene scene, TableName table, String query) {
+        Ask ask = scene.upload(table, query, "id,a", "k,1");
+        return scene.call(engine -> engine.builder().parts().open(table, ask.caller, ask.options()))
+                .upload();
+    }
+
+    private static void assertReportIsInParts(Scene scene, UploadResult result) {
+        List<Run> report = scene.call(engine -> engine.builder().log().status(TABLE, result.upload()))
+                .end()
+                .report();
+        assertThat(report.stream().flatMap(run -> run.files().stream()))
+                .isNotEmpty()
+                .allMatch(file -> file.length() < ROWS * WIDE.length() / 2);
+    }
+
+    private static void patchWideRows(Scene scene) {
+        scene.replace("", file(WIDE));
+        List<Batch.Step> patches = IntStream.range(0, ROWS)
+                .mapToObj(row -> new Batch.Step(Edit.of(Edit.Op.PATCH, "k" + row, Map.of("a", "ok")), null))
+                .toList();
+        scene.send(scene.auditor.ask(scene.ledger, new Batch(patches)));
+    }
+
+    private static String[] file(String text) {
+        return Stream.concat(Stream.of("id,a,b"), IntStream.range(0, ROWS).mapToObj(row -> "k" + row + ",1," + text))
+                .toArray(String[]::new);
+    }
+}
