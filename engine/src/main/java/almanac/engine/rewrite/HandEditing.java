@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns {@link HandEdits} into the entries of a table's next version, unless later writes conflict with them. Tasks only. */
 public final class HandEditing {
     private static final int KEYS_AT_ONCE = 4096;
-    /** For the rows that the changes meet, which may have grown since the base. */
-    private static final long READ_BYTES = 16 << 20;
+    /** Room for a portion of the rows that the changes meet, which may have grown since the base. */
+    private static final long READ_BYTES = 64 << 20;
 
     private static final int NAMED_CONFLICTS = 5;
     private static final int LISTED_CONFLICTS = 100;
