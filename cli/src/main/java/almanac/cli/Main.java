@@ -22,9 +22,11 @@ import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Text;
 import almanac.cli.upload.UploadCommand;
 import almanac.cli.upload.UploadsCommands;
+import almanac.client.OutcomeUnknownException;
 import almanac.server.net.Addresses;
 import almanac.server.net.Versions;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -99,8 +102,8 @@ public final class Main implements Runnable {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((thrown, _) -> report(usageFailure(thrown), json))
-                .setExecutionExceptionHandler(
-                        (thrown, _, _) -> report(Failure.explain(thrown).orElseThrow(() -> thrown), json));
+                .setExecutionExceptionHandler((thrown, command, _) -> report(explain(thrown, command), json))
+                .setExecutionStrategy(Main::execute);
         addHelp(commands);
         commands.getCommandSpec()
                 .version("almanac " + Versions.RELEASE)
@@ -114,6 +117,24 @@ public final class Main implements Runnable {
             exit = report(garbled, json);
         }
         System.exit(afterOutput(exit));
+    }
+
+    /** The parser reads a key such as {@code -host1} as a call for help, which would end well having done nothing. */
+    private static int execute(ParseResult parsed) {
+        for (CommandLine command : parsed.asCommandLineList()) {
+            if (command.isUsageHelpRequested()
+                    && Collections.disjoint(parsed.originalArgs(), List.of("-h", "--help"))) {
+                throw new ParameterException(command, "Unknown option. Put -- before a key that starts with a dash");
+            }
+        }
+        return new CommandLine.RunLast().execute(parsed);
+    }
+
+    private static Failure explain(Exception thrown, CommandLine command) throws Exception {
+        return thrown instanceof OutcomeUnknownException unknown
+                        && command.getCommandSpec().findOption("--idempotency-key") == null
+                ? Failure.withoutKey(unknown)
+                : Failure.explain(thrown).orElseThrow(() -> thrown);
     }
 
     /** {@code System.out} hides a full disk or a closed pipe until it is asked. */

@@ -22,6 +22,11 @@ public final class Csv {
 
     private interface Origin {
         Content forCall() throws IOException;
+
+        /** Reads none of the bytes. -1 if it is unknown. */
+        default long length() throws IOException {
+            return forCall().length();
+        }
     }
 
     private final Origin origin;
@@ -55,7 +60,17 @@ public final class Csv {
         if (!Files.isRegularFile(file)) {
             throw new FileNotFoundException(file + " is not a regular file. For a pipe, pass an opener of streams.");
         }
-        return from(() -> new FileContent(file));
+        return from(new Origin() {
+            @Override
+            public Content forCall() throws IOException {
+                return new FileContent(file);
+            }
+
+            @Override
+            public long length() throws IOException {
+                return Files.size(file);
+            }
+        });
     }
 
     /** @param opener gives a new stream of the same bytes for each attempt */
@@ -119,6 +134,15 @@ public final class Csv {
     /** Whether it is large, and its digests can be had without unpacking it. */
     boolean isWorthAskingAbout() {
         return encoding.isEmpty() && content().length() >= KnownFile.LEAST_BYTES;
+    }
+
+    /** Whether a pass over it, for a checksum or a digest, holds its request back noticeably. */
+    boolean isSlowToRead() {
+        try {
+            return origin.length() >= KnownFile.LEAST_BYTES;
+        } catch (IOException failure) {
+            throw new RefusedException(Payload.problemOf(failure));
+        }
     }
 
     String type() {

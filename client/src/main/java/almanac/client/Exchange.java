@@ -167,7 +167,7 @@ final class Exchange {
             return call.isStreamed() ? response.watching(attempt.node(), patienceNanos) : response;
         }
         failIfFileChanged();
-        if (response.foreign() && !response.isPassing() && (!response.isRefusal() || hasUnsettledAttempt())) {
+        if (response.foreign() && !response.isPassing()) {
             mayHaveLanded = true;
             passOver(attempt.node(), response.problem());
             return null;

@@ -100,7 +100,7 @@ final class HttpCarrier implements Carrier {
         HttpNode node = transport.choose(List.of());
         CompletableFuture<HttpResponse<Response>> reply = transport.attempt(call, node);
         awaited.add(batch);
-        Future<?> late = loop.schedule(() -> late(batch), options.lateNanos(), TimeUnit.NANOSECONDS);
+        Future<?> late = loop.schedule(() -> late(batch, node), options.lateNanos(), TimeUnit.NANOSECONDS);
         Future<?> lost =
                 loop.schedule(() -> reply.cancel(true), options.deadline().toNanos(), TimeUnit.NANOSECONDS);
         reply.whenCompleteAsync(
@@ -114,11 +114,15 @@ final class HttpCarrier implements Carrier {
                 loop);
     }
 
-    /** One table may be holding the batch up, so each is asked for apart. The first answer wins. */
-    private void late(Batch batch) {
+    /** The node may be frozen, so the batch is sent again whole. If it is late again, one table may be holding it up, and each is asked for apart. The first answer wins. */
+    private void late(Batch batch, HttpNode node) {
+        node.suspect();
         awaited.remove(batch);
         for (PendingLookup lookup : batch.lookups) {
-            lookup.company = lookup.company == lookup ? lookup : lookup.table;
+            if (lookup.wasLate && lookup.company != lookup) {
+                lookup.company = lookup.table;
+            }
+            lookup.wasLate = true;
             lane.stopCountingOn(this, lookup);
         }
         flush();

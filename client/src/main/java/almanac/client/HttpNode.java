@@ -15,6 +15,9 @@ final class HttpNode {
     /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
     private static final int FROZEN_FACTOR = 10;
 
+    /** A reply that has begun counts as broken off after this many times that patience, whatever probes say. */
+    private static final int STALLED_FACTOR = 60;
+
     private static final long EASING_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private final Connections http;
@@ -63,6 +66,11 @@ final class HttpNode {
         }
         probe();
         return Math.min(now - sinceNanos, now - heardAtNanos) > FROZEN_FACTOR * patienceNanos;
+    }
+
+    /** As {@link #hasFrozen}, amid a reply. Behind a load balancer, another node may be answering the probes. */
+    boolean hasStalled(long sinceNanos, long patienceNanos) {
+        return hasFrozen(sinceNanos, patienceNanos) || System.nanoTime() - sinceNanos > STALLED_FACTOR * patienceNanos;
     }
 
     /** Asks after the node's health in the background, at most once a second. */

@@ -9,6 +9,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The digests by which the cluster knows a table's last file.
@@ -18,6 +19,8 @@ import java.util.Optional;
 record KnownFile(String head, String digest) {
     /** A smaller file is sent faster than it is asked about. */
     static final long LEAST_BYTES = 4 << 20;
+
+    private static final String NO_FILE = "0".repeat(64);
 
     private static final int HEAD_BYTES = 1 << 20;
 
@@ -61,6 +64,12 @@ record KnownFile(String head, String digest) {
                     : Optional.empty();
         } catch (RefusedException refused) {
             // A cluster of an earlier release has no such route. Any other refusal is the upload's to give.
+            return Optional.empty();
+        } catch (UnavailableException failure) {
+            // A proxy that turns this route down may still pass the upload on.
+            if (!failure.code().matches("http_[34].*")) {
+                throw failure;
+            }
             return Optional.empty();
         }
     }
@@ -108,5 +117,22 @@ record KnownFile(String head, String digest) {
 
     private static String text(MessageDigest hash) {
         return HexFormat.of().formatHex(hash.digest());
+    }
+
+    /**
+     * Offers a file that no table has. That writes nothing, but binds the table's present version to the options' key, as
+     * the base of the request that follows.
+     */
+    static void fixBase(Transport transport, String target, UploadOptions options) {
+        Call call = options.applyTo(Call.write("POST", target)).option("same_as", NO_FILE);
+        try {
+            transport.json(call.header("Content-Type", "text/csv").lengthy(), "version");
+        } catch (RefusedException refused) {
+            // If the key has an outcome, the file will get it. An earlier release calls the option invalid.
+            if (!Set.of("file_unknown", "idempotency_key_reused", "invalid_request")
+                    .contains(refused.code())) {
+                throw refused;
+            }
+        }
     }
 }

@@ -124,7 +124,9 @@ final class Lane {
                 && ageNanos > options.lateNanos()
                 && !lookup.route.holders.isEmpty()) {
             routes.doubt(lookup.table);
-            return readyLink(routes.throughAnyNode(lookup.table), lookup, reconnectNanos);
+            // These may each wait long for a silent copy, and hold up all that follow them on a link.
+            Route detour = routes.throughAnyNode(lookup.table).toOneBesides(lookup.route.holders);
+            return readyLink(detour, lookup, reconnectNanos);
         }
         return null;
     }

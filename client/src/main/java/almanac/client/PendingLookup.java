@@ -47,6 +47,9 @@ final class PendingLookup {
 
     boolean settled;
 
+    /** Whether it has been in a batch over HTTP that was late. */
+    boolean wasLate;
+
     /** Limits are checked here, since a node may answer an oversized command by closing a connection that others share. */
     PendingLookup(Query query, SeenVersions.Floor floor, Route route, CompletableFuture<Rows> result) {
         this.query = query;

@@ -32,6 +32,17 @@ final class Route {
         return new Route(holders, targets, near);
     }
 
+    /** A route to just one of these targets, the same for every table, that is on none of those nodes. */
+    Route toOneBesides(List<String> nodes) {
+        return new Route(
+                holders,
+                targets.stream()
+                        .filter(target -> !nodes.contains(target.node()))
+                        .limit(1)
+                        .toList(),
+                0);
+    }
+
     boolean goesLike(Route other) {
         return holders.equals(other.holders) && targets.equals(other.targets) && near == other.near;
     }
@@ -55,13 +66,13 @@ final class Route {
     }
 
     /**
-     * A late complaint about a copy that has been left already changes nothing.
+     * Moves on to the copy after that one, which need not be the preferred one: lookups pass over a copy that is down.
      *
      * @param awayNanos for how long, if that means leaving the client's zone
      */
     void avoid(Routes.Target target, long awayNanos) {
-        int index = preferred;
-        if (targets.indexOf(target) == index) {
+        int index = targets.indexOf(target);
+        if (index >= 0) {
             returnAtNanos = System.nanoTime() + awayNanos;
             preferred = (index + 1) % targets.size();
         }

@@ -156,10 +156,35 @@ public final class Table {
     }
 
     public UploadResult replace(Csv file, UploadOptions options) {
+        UploadOptions begun = file.isSlowToRead() ? beginReplace(options) : options;
         Csv pinned = file.pinned();
-        Optional<UploadResult> unsent =
-                pinned.isWorthAskingAbout() ? replaceIfSame(List.of(pinned).iterator(), options) : Optional.empty();
-        return unsent.orElseGet(() -> inOneRequest("/replace", pinned, options));
+        Optional<UploadResult> unsent = pinned.isWorthAskingAbout()
+                ? KnownFile.replace(transport, path, List.of(pinned).iterator(), begun)
+                : Optional.empty();
+        return unsent.orElseGet(() -> inOneRequest("/replace", pinned, begun));
+    }
+
+    /**
+     * Fixes the base of a {@link #replace} whose file is still to be made, so that edits from now on count as newer than the
+     * file. Nothing is written.
+     *
+     * @return the options to pass to that call, unchanged
+     */
+    public UploadOptions beginReplace(UploadOptions options) {
+        return begin("/replace", options);
+    }
+
+    /** As {@link #beginReplace}, for a {@link #merge}. */
+    public UploadOptions beginMerge(UploadOptions options) {
+        return begin("/merge", options);
+    }
+
+    private UploadOptions begin(String verb, UploadOptions options) {
+        UploadOptions keyed = options.keyed();
+        if (!options.declaresBase()) {
+            KnownFile.fixBase(transport, path + verb, keyed);
+        }
+        return keyed;
     }
 
     /**
@@ -167,7 +192,7 @@ public final class Table {
      * same options. Otherwise nothing is written. {@link #replace} tries this by itself for a large file.
      */
     public Optional<UploadResult> replaceIfSame(Iterator<Csv> parts, UploadOptions options) {
-        return KnownFile.replace(transport, path, parts, options);
+        return KnownFile.replace(transport, path, parts, beginReplace(options));
     }
 
     /** Puts a file of only the rows that changed into the previous file, in one request. */
@@ -176,7 +201,7 @@ public final class Table {
     }
 
     public UploadResult merge(Csv file, UploadOptions options) {
-        return inOneRequest("/merge", file, options);
+        return inOneRequest("/merge", file, file.isSlowToRead() ? beginMerge(options) : options);
     }
 
     /** As {@link #openUpload}, for a merge. */

@@ -50,10 +50,11 @@ public final class Upload {
      * Waits for the upload to end, and shows {@code progress} each status on the way.
      *
      * @throws RefusedException if it was refused or aborted
+     * @throws UnavailableException if its state can't be learned. It may have committed, or may yet
      */
     public UploadResult await(Consumer<UploadStatus> progress) throws InterruptedException {
         while (true) {
-            UploadStatus status = status();
+            UploadStatus status = poll();
             progress.accept(status);
             if (status.result().isPresent()) {
                 return status.result().get();
@@ -64,6 +65,15 @@ public final class Upload {
                                 Problem.of(0, "upload_closed", "Upload " + id + " was aborted. Open a new one.")));
             }
             Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    /** The refusal of a question, as after its token was revoked, is not the upload's. */
+    private UploadStatus poll() {
+        try {
+            return status();
+        } catch (RefusedException refused) {
+            throw new UnavailableException(refused.problem());
         }
     }
 

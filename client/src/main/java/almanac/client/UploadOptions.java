@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -179,6 +180,16 @@ public final class UploadOptions {
         Map<String, List<String>> more = new TreeMap<>(query);
         more.put(option, values);
         return new UploadOptions(more, write);
+    }
+
+    boolean declaresBase() {
+        return query.containsKey("base");
+    }
+
+    /** With a key of their own unless they have one, for an upload that takes more than one call. */
+    UploadOptions keyed() {
+        return idempotencyKey(
+                Objects.requireNonNull(write.applyTo(Call.write("POST", "")).idempotencyKey()));
     }
 
     Call applyTo(Call call) {

@@ -72,7 +72,7 @@ final class WatchedStream extends InputStream {
         if (!reading) {
             return;
         }
-        if (!node.hasFrozen(readingSinceNanos, patienceNanos)) {
+        if (!node.hasStalled(readingSinceNanos, patienceNanos)) {
             checkLater();
             return;
         }

@@ -21,11 +21,13 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -71,9 +73,10 @@ public final class ExportCommand extends TableCommand {
     protected Exit run(Table table) throws IOException {
         try (Export export = open(table)) {
             note(table, export);
-            if (path == null || path.toString().equals("-")) {
+            if (path == null || isStandardOutput(path)) {
                 // System.out would hide a full disk or a closed pipe.
-                copy(export, new FileOutputStream(FileDescriptor.out), true);
+                quiet = true;
+                write(export, new FileOutputStream(FileDescriptor.out));
                 return Exit.OK;
             }
             Path file = Files.isDirectory(path) ? path.resolve(export.fileName()) : path;
@@ -87,6 +90,10 @@ public final class ExportCommand extends TableCommand {
                     () -> "Wrote version " + export.version() + " to " + file + " (" + Text.bytes(bytes) + ").");
             return Exit.OK;
         }
+    }
+
+    private static boolean isStandardOutput(Path path) {
+        return List.of("-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1").contains(path.toString());
     }
 
     private void note(Table table, Export export) {
@@ -137,15 +144,17 @@ public final class ExportCommand extends TableCommand {
 
     /** The file appears only when whole: half of one would upload as a table that lost its other rows. */
     private long save(Export export, Path file) throws IOException {
-        if (Files.exists(file) && !Files.isRegularFile(file)) {
-            try (OutputStream device = Files.newOutputStream(file)) {
+        boolean isDescriptor = file.toString().matches("/dev/stderr|(/dev|/proc/[^/]+)/fd/\\d+");
+        if (isDescriptor || (Files.exists(file) && !Files.isRegularFile(file))) {
+            try (OutputStream device = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
                 return write(export, device);
             }
         }
         Path target = Files.exists(file) ? file.toRealPath() : file;
-        Path draft = Path.of(target + ".partial-" + ProcessHandle.current().pid());
-        createLike(target, draft);
-        try (FileOutputStream sink = new FileOutputStream(draft.toFile())) {
+        // Hidden, so that a folder's upload leaves it out if this process is killed.
+        Path draft = target.resolveSibling("." + target.getFileName() + ".partial-"
+                + ProcessHandle.current().pid());
+        try (FileOutputStream sink = createLike(target, draft)) {
             write(export, sink);
             sink.getFD().sync();
             Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
@@ -155,12 +164,11 @@ public final class ExportCommand extends TableCommand {
     }
 
     /** Nobody may open the draft, at any moment, who can't open the file that it is to replace. */
-    private static void createLike(Path target, Path draft) throws IOException {
+    private static FileOutputStream createLike(Path target, Path draft) throws IOException {
         Files.deleteIfExists(draft);
         draft.toFile().deleteOnExit();
         if (!Files.exists(target)) {
-            Files.createFile(draft);
-            return;
+            return new FileOutputStream(Files.createFile(draft).toFile());
         }
         PosixFileAttributes was = Files.readAttributes(target, PosixFileAttributes.class);
         Set<PosixFilePermission> permissions = new HashSet<>(was.permissions());
@@ -174,8 +182,10 @@ public final class ExportCommand extends TableCommand {
                 permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
             }
         }
-        permissions.add(PosixFilePermission.OWNER_WRITE);
+        // Opened first, since the permissions may forbid writing.
+        FileOutputStream sink = new FileOutputStream(draft.toFile());
         view.setPermissions(permissions);
+        return sink;
     }
 
     private static long copy(Export export, OutputStream sink, boolean quiet) throws IOException {

@@ -71,6 +71,14 @@ public final class Failure extends RuntimeException {
                 });
     }
 
+    /** For a command that takes no idempotency key, so that running it again is another write. */
+    public static Failure withoutKey(OutcomeUnknownException unknown) {
+        String cure = "\nThe write may be saved or not. Look whether it was, before you run the command again.";
+        return new Failure(
+                Exit.OUTCOME_UNKNOWN,
+                errorOf(unknown).put("message", unknown.problem().message() + cure));
+    }
+
     /** A copy of the cluster's error, with the cure in the command line's terms. */
     public static ObjectNode errorOf(AlmanacClientException failure) {
         ObjectNode error = Trees.of(failure.problem().json()).path("error") instanceof ObjectNode sent

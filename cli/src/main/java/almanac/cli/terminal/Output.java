@@ -15,8 +15,6 @@ public final class Output {
     }
 
     public void remark(String text) {
-        if (!json) {
-            System.err.println(text);
-        }
+        System.err.println(text);
     }
 }

@@ -32,7 +32,11 @@ record Bookmark(Path file) {
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
-    void remove() throws IOException {
-        Files.deleteIfExists(file);
+    void remove() {
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException _) {
+            // That must not hide the upload's outcome. A later run checks whether a bookmark still counts.
+        }
     }
 }

@@ -5,6 +5,7 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.client.Csv;
 import almanac.client.JsonTree;
+import almanac.client.OutcomeUnknownException;
 import almanac.client.RefusedException;
 import almanac.client.Table;
 import java.io.Console;
@@ -131,6 +132,9 @@ final class ExportOffer {
         } catch (RefusedException refused) {
             // A conflict with later edits has the counts too.
             counts = refused.problem().json().path("error");
+        } catch (OutcomeUnknownException cutOff) {
+            // This was a dry run, whose key is of no use to the upload.
+            throw new Failure(Exit.UNAVAILABLE, cutOff.problem().message() + "\nNothing was uploaded.");
         }
         long differing =
                 counts.path("changed").asLong(0) + counts.path("removed").asLong(0);

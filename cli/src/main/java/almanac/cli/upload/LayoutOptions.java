@@ -1,8 +1,13 @@
 package almanac.cli.upload;
 
 import java.util.Map;
+import java.util.Stack;
 import java.util.TreeMap;
+import picocli.CommandLine.IParameterConsumer;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** The API's options for a file that is not plain RFC 4180 with a header. A refusal names the one that it needs. */
 final class LayoutOptions {
@@ -24,6 +29,7 @@ final class LayoutOptions {
     @Option(
             names = "--comment",
             paramLabel = "MARK",
+            parameterConsumer = AnyWord.class,
             description = "Leave out lines that start with this, such as '#'.")
     void comment(String mark) {
         query.put("comment", mark);
@@ -57,5 +63,16 @@ final class LayoutOptions {
     /** Those that were given, by their names in the API. */
     Map<String, String> query() {
         return query;
+    }
+
+    /** Takes SQL's {@code --} too, which would otherwise end the options. */
+    static final class AnyWord implements IParameterConsumer {
+        @Override
+        public void consumeParameters(Stack<String> words, ArgSpec option, CommandSpec command) {
+            if (words.isEmpty()) {
+                throw new ParameterException(command.commandLine(), "--comment needs a mark");
+            }
+            option.setValue(words.pop());
+        }
     }
 }

@@ -12,7 +12,7 @@ final class LineMap {
     /** In every part, the header follows a {@code sep=} line. */
     private static final int HEADER_LINE = 2;
 
-    private static final Pattern LINE = Pattern.compile("line (\\d+)");
+    private static final Pattern LINE = Pattern.compile("line (\\d+)(?: of part (\\d+))?");
 
     private final Header header;
     private final long topLines;
@@ -35,9 +35,13 @@ final class LineMap {
         }
         long line = fileLine(part, error.required("line").asLong());
         String cause = error.path("message").asString("").replaceFirst("^(Part \\d+, line|Line) \\d+: ", "");
-        // A repeated key's message names an earlier row of the same part, and any other the header.
+        // A repeated key's message names an earlier row, and any other the header.
         cause = error.has("key")
-                ? LINE.matcher(cause).replaceFirst(found -> "line " + fileLine(part, Long.parseLong(found.group(1))))
+                ? LINE.matcher(cause)
+                        .replaceFirst(found -> "line "
+                                + fileLine(
+                                        found.group(2) == null ? part : Integer.parseInt(found.group(2)),
+                                        Long.parseLong(found.group(1))))
                 : inFileTerms(cause);
         return error.put("line", line).put("part", 1).put("message", "Line " + line + ": " + cause);
     }

@@ -57,7 +57,7 @@ final class ManyFiles implements InParts {
         }
     }
 
-    /** With each folder's files in its place, by name. Those that start with a dot or an underscore are an export's notes. */
+    /** With each folder's files in its place, by name. Those that start with a dot or an underscore are an export's notes, and NAME.partial-PID is what a killed one left. */
     static List<Path> expand(List<Path> given) throws IOException {
         List<Path> files = new ArrayList<>();
         for (Path path : given) {
@@ -144,7 +144,7 @@ final class ManyFiles implements InParts {
     private static List<Path> filesIn(Path folder) throws IOException {
         List<Path> files;
         try (Stream<Path> all = Files.list(folder)) {
-            files = all.filter(file -> !String.valueOf(file.getFileName()).matches("(?s)[._].*"))
+            files = all.filter(file -> !String.valueOf(file.getFileName()).matches("(?s)[._].*|.*\\.partial-\\d+"))
                     .sorted()
                     .toList();
         }

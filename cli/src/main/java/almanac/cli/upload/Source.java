@@ -94,11 +94,17 @@ final class Source implements AutoCloseable {
     }
 
     FileFormat format() throws IOException {
+        FileFormat named = namedFormat();
+        return givenFormat == null && OtherFormats.isParquet(start()) ? FileFormat.PARQUET : named;
+    }
+
+    /** What is known without reading, which may wait for a pipe. */
+    FileFormat namedFormat() {
         String plainName = name.toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|zst|zstd)$", "");
         if (givenFormat != null) {
             return givenFormat;
         }
-        if (plainName.endsWith(".parquet") || OtherFormats.isParquet(start())) {
+        if (plainName.endsWith(".parquet")) {
             return FileFormat.PARQUET;
         }
         return plainName.matches("(?s).*\\.(jsonl|ndjson|json)") ? FileFormat.JSONL : FileFormat.CSV;

@@ -50,6 +50,12 @@ final class Transfer implements InParts {
         this.progress = progress;
     }
 
+    /** Comes before any reading of a pipe, which {@link #inOneRequest} copies whole before it sends it. */
+    void fixBase(String idempotencyKey) {
+        UploadOptions given = options.toClient(query, idempotencyKey);
+        var _ = options.merge ? table.beginMerge(given) : table.beginReplace(given);
+    }
+
     UploadResult inOneRequest(String idempotencyKey) throws IOException {
         try (Source file = source.rereadable()) {
             double sizeBytes = file.sizeBytes();
@@ -69,9 +75,6 @@ final class Transfer implements InParts {
 
     /** Commits the file without sending it, if it was also the table's last, in the same parts. */
     Optional<UploadResult> unlessSent(String idempotencyKey) throws IOException {
-        if (options.merge || options.asEdits) {
-            return Optional.empty();
-        }
         progress.show(() -> "Comparing with the table's last file");
         try (Source again = source.rereadable();
                 Splitter splitter = split(again)) {

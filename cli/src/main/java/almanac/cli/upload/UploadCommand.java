@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,6 +45,9 @@ import tools.jackson.databind.node.ObjectNode;
             "  almanac upload acme/prices prices.v455.csv --as-edits --base 455"
         })
 public final class UploadCommand extends TableCommand {
+    private static final String SAME_COMMAND = "Run the same command again: it carries on from here.";
+    private static final String NOT_COMMITTED = "Nothing was committed. Upload it again.";
+
     @Parameters(
             index = "1..*",
             arity = "1..*",
@@ -130,19 +134,19 @@ public final class UploadCommand extends TableCommand {
         try (Progress progress = new Progress(quiet, () -> "Waiting for " + source.name())) {
             Transfer transfer = new Transfer(table, source, options, pace, progress);
             // Only for a single request can the cluster tell whether a key comes back with the same content.
-            if (idempotencyKey.given().isPresent()
-                    || source.sizeBytes() <= pace.partBytes()
-                    || source.format() != FileFormat.CSV) {
-                return inOneRequest(table, transfer);
-            }
+            boolean whole = idempotencyKey.given().isPresent() || source.namedFormat() != FileFormat.CSV;
             Optional<String> identity = source.identity();
             if (identity.isEmpty()) {
-                return fromPipe(table, transfer);
+                return fromPipe(table, source, transfer, whole);
+            }
+            if (whole || source.sizeBytes() <= pace.partBytes() || source.format() != FileFormat.CSV) {
+                return inOneRequest(table, transfer);
             }
             Bookmark bookmark = bookmarkOf(table, identity.get());
             // An interrupted run may have committed it already.
-            Optional<UploadResult> unsent =
-                    bookmark.key().isPresent() ? Optional.empty() : transfer.unlessSent(idempotencyKey.value());
+            Optional<UploadResult> unsent = bookmark.key().isPresent() || options.merge || options.asEdits
+                    ? Optional.empty()
+                    : unlessSent(table, transfer, bookmarkOf(table, List.of(identity.get(), "unsent")));
             if (unsent.isPresent()) {
                 output.remark("This is the table's last file again, so it was not sent.");
                 return unsent.get();
@@ -150,6 +154,52 @@ public final class UploadCommand extends TableCommand {
             return fromFile(table, transfer, bookmark);
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
+        }
+    }
+
+    /** Commits the file by its digest if it can. The bookmark lets the next run learn the outcome of that. */
+    private Optional<UploadResult> unlessSent(Table table, Transfer transfer, Bookmark bookmark) throws IOException {
+        Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
+        Exit ifCutOff = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
+        Upload fallback = null;
+        try {
+            // The comparison reads the file, so the base for sending it is fixed first.
+            fallback = transfer.open(idempotencyKey.value());
+            ifCutOff = Exit.OUTCOME_UNKNOWN;
+            Optional<UploadResult> result = earlierKey.isEmpty() || options.dryRun
+                    ? Optional.empty()
+                    : transfer.unlessSent(earlierKey.get()).filter(earlier -> isLatestUpload(table, earlier));
+            if (result.isEmpty()) {
+                result =
+                        transfer.unlessSent(remember(bookmark, UUID.randomUUID().toString()));
+            }
+            bookmark.remove();
+            if (result.isEmpty()) {
+                fallback = null;
+            }
+            return result;
+        } catch (OutcomeUnknownException | UnavailableException cutOff) {
+            throw cutOff(ifCutOff, cutOff, SAME_COMMAND);
+        } catch (RefusedException refused) {
+            forgetUnlessDenied(bookmark, Exit.of(refused));
+            throw refused;
+        } finally {
+            Optional.ofNullable(fallback).ifPresent(UploadCommand::discard);
+        }
+    }
+
+    /** The refusal of a token says nothing of an upload that was begun with it. */
+    private static void forgetUnlessDenied(Bookmark bookmark, Exit exit) {
+        if (exit != Exit.DENIED) {
+            bookmark.remove();
+        }
+    }
+
+    private static void discard(Upload unwanted) {
+        try {
+            unwanted.abort();
+        } catch (AlmanacClientException _) {
+            // The cluster aborts it in time.
         }
     }
 
@@ -194,9 +244,9 @@ public final class UploadCommand extends TableCommand {
             bookmark.remove();
             return result;
         } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            throw cutOff(ifCutOff, cutOff, "Run the same command again: it carries on from here.");
+            throw cutOff(ifCutOff, cutOff, SAME_COMMAND);
         } catch (Failure | AlmanacClientException refused) {
-            bookmark.remove();
+            forgetUnlessDenied(bookmark, Failure.explain(refused).orElseThrow().exit());
             throw refused;
         }
     }
@@ -240,13 +290,32 @@ public final class UploadCommand extends TableCommand {
         return key;
     }
 
-    private UploadResult fromPipe(Table table, Transfer transfer) throws IOException, InterruptedException {
-        Upload upload = transfer.open(idempotencyKey.value());
+    /** Even its first bytes may be long in coming, so the base is fixed for each way in which it may then go. */
+    private UploadResult fromPipe(Table table, Source source, Transfer transfer, boolean whole)
+            throws IOException, InterruptedException {
+        Upload upload;
+        try {
+            if (whole || options.format == null) {
+                transfer.fixBase(idempotencyKey.value());
+            }
+            upload = whole ? null : transfer.open(UUID.randomUUID().toString());
+        } catch (OutcomeUnknownException cutOff) {
+            throw idempotencyKey.given().isPresent() ? cutOff : cutOff(Exit.UNAVAILABLE, cutOff, NOT_COMMITTED);
+        }
+        if (upload != null && source.format() == FileFormat.CSV) {
+            return pipeInParts(table, transfer, upload);
+        }
+        Optional.ofNullable(upload).ifPresent(UploadCommand::discard);
+        return inOneRequest(table, transfer);
+    }
+
+    private UploadResult pipeInParts(Table table, Transfer transfer, Upload upload)
+            throws IOException, InterruptedException {
         int parts;
         try {
             parts = sendOrAbort(transfer, upload, Set.of());
         } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            throw cutOff(Exit.UNAVAILABLE, cutOff, "Nothing was committed. Upload it again.");
+            throw cutOff(Exit.UNAVAILABLE, cutOff, NOT_COMMITTED);
         }
         try {
             return transfer.commit(upload, parts);
@@ -264,11 +333,7 @@ public final class UploadCommand extends TableCommand {
         try {
             return transfer.sendParts(upload, part -> !durable.contains(part));
         } catch (Failure flaw) {
-            try {
-                upload.abort();
-            } catch (AlmanacClientException e) {
-                flaw.addSuppressed(e);
-            }
+            discard(upload);
             throw flaw;
         }
     }
@@ -292,7 +357,8 @@ public final class UploadCommand extends TableCommand {
 
     private static Failure cutOff(Exit exit, AlmanacClientException cause, String cure) {
         ObjectNode error = Failure.errorOf(cause).put("message", cause.problem().message() + "\n" + cure);
-        return new Failure(exit, error.without("idempotency_key"));
+        boolean answered = exit == Exit.UNAVAILABLE && cause.code().equals("storage_full");
+        return new Failure(answered ? Exit.REFUSED : exit, error.without("idempotency_key"));
     }
 
     private static Failure naming(Source source, Failure failure) {

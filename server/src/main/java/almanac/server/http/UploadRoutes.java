@@ -81,7 +81,7 @@ final class UploadRoutes {
                                         Route.TABLE + "/merge",
                                         Route.Guard.WRITE,
                                         exchange -> inOneRequest(exchange, true))
-                                .taking(OPTIONS),
+                                .taking(optionsAnd("same_as")),
                         Route.of(HttpMethod.POST, Route.TABLE + "/uploads", Route.Guard.WRITE, this::open)
                                 .taking(optionsAnd("as_edits", "mode")),
                         Route.of(HttpMethod.PUT, UPLOAD + "/parts/{part}", Route.Guard.WRITE, this::putPart),
