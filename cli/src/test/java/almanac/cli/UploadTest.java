@@ -8,21 +8,26 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.client.UploadOptions;
+import almanac.reference.KnownBug;
 import com.github.luben.zstd.Zstd;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 @Order(SharedCluster.LAST)
@@ -192,6 +197,117 @@ class UploadTest {
                         .at("/error/code")
                         .asString())
                 .isEqualTo("idempotency_key_reused");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "slow,''",
+        "lines,--format jsonl",
+        "piped-key,--idempotency-key night",
+        "merged,--merge --idempotency-key night"
+    })
+    void anEditThatIsSavedWhileAPipeFillsStays(String name, String options) throws Exception {
+        Table table = cluster.client().table("acme/" + name);
+        table.replace(Csv.of("sku,note\nk1,old\n"));
+        almanac.write(
+                name + ".rows",
+                options.contains("jsonl") ? "{\"sku\":\"k1\",\"note\":\"file\"}\n" : "sku,note\nk1,file\n");
+        Running upload = almanac.start(
+                "upload acme/%s - --on-clash file %s < <(until [ -e %s.go ]; do sleep 0.05; done; cat %s.rows)"
+                        .formatted(name, options, name, name));
+        try {
+            Installation.await("the command reads its pipe", () -> isReading(upload));
+            table.patch("k1", Map.of("note", "meanwhile"));
+        } finally {
+            almanac.write(name + ".go", "");
+        }
+        upload.finish().expect(Exit.OK);
+        assertThat(table.get("k1", table.info().version()).row()).contains(Map.of("sku", "k1", "note", "meanwhile"));
+    }
+
+    private static boolean isReading(Running command) throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        if (!command.process().info().command().orElse("").endsWith("java")) {
+            return !command.process().isAlive();
+        }
+        Process dump = new ProcessBuilder(java, Long.toString(command.process().pid()), "Thread.print").start();
+        return new String(dump.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
+                .contains("PushbackInputStream.read");
+    }
+
+    @Test
+    @KnownBug("clients-12, siblings-6")
+    void aPipeWhoseWriterDiesAtALinesEndChangesNothing() throws Exception {
+        Table table = cluster.client().table("acme/dying");
+        table.replace(Csv.of("sku\na\nb\nc\n"));
+        almanac.run("upload acme/dying - < <(printf 'sku\\na\\nb\\n'; exit 137)");
+        assertThat(table.info().version()).isEqualTo(1);
+    }
+
+    @Test
+    void aLostReplyToAnUnsentFileIsSettledByTheSameCommand() throws Exception {
+        almanac.write("unsent.csv", FILE);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload =
+                    "upload acme/unsent unsent.csv --part-size 2 --token-file data/admin.token --url " + valve.url();
+            almanac.ok(upload);
+            valve.loseRepliesTo(Pattern.compile("same_as=(?!0{64})"));
+            assertThat(almanac.run(upload + " --timeout 2")
+                            .expect(Exit.OUTCOME_UNKNOWN)
+                            .err())
+                    .contains("Run the same command");
+            valve.loseRepliesTo(Valve.NOTHING);
+            assertThat(almanac.ok(upload).out()).contains("version 2");
+        }
+    }
+
+    @Test
+    void aKilledExportsDraftIsNoPartOfItsFolder() throws Exception {
+        Files.createDirectory(almanac.home().resolve("drafts"));
+        almanac.write("drafts/a.csv", "sku\nwhole\n");
+        almanac.write("drafts/b.csv.partial-123", "sku\nhal");
+        assertThat(almanac.ok("upload acme/drafts drafts --json")
+                        .json()
+                        .required("rows")
+                        .asLong())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void anUnusableStateFolderHidesNoOutcome() throws Exception {
+        almanac.write("stateless.csv", FILE);
+        Result result = almanac.start(
+                        Map.of("XDG_STATE_HOME", "/dev/null"),
+                        "upload acme/stateless stateless.csv --part-size 2 --json")
+                .finish();
+        assertThat(result.expect(Exit.OK).err()).contains("won't be able to resume");
+    }
+
+    @Test
+    void aKeyRepeatedInAnotherPartNamesTheFilesOwnLines() throws Exception {
+        almanac.write("apart.csv", FILE.replace("\nk70000,", "\nk2,other\nk70000,"));
+        Result result = almanac.run("upload acme/apart apart.csv --part-size 1").expect(Exit.REFUSED);
+        assertThat(result.err()).contains("apart.csv, line 140002: ", "the one on line 6,");
+    }
+
+    @Test
+    void wordsWithDashesAreNeverMisread() throws Exception {
+        almanac.write("sql.csv", "-- dump\nsku\na\n");
+        almanac.ok("upload acme/sql sql.csv --comment=--");
+        almanac.run("delete acme/sql -host1").expect(Exit.USAGE);
+    }
+
+    @Test
+    void anExportLeavesItsTargetAsTheUserSetItUp() throws Exception {
+        cluster.client().table("acme/target").replace(Csv.of("sku\na\n"));
+        Path all = almanac.write("all.txt", "earlier\n");
+        almanac.ok("export acme/target -o /dev/stdout >> all.txt");
+        assertThat(Files.readAllLines(all)).hasSize(3).startsWith("earlier").endsWith("a");
+
+        Files.setPosixFilePermissions(all, PosixFilePermissions.fromString("r--r-----"));
+        almanac.ok("export acme/target -o all.txt");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(all)))
+                .isEqualTo("r--r-----");
     }
 
     /** Kills an upload that is in the middle of its fifth part, and returns its command. */

@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
 
 /** A proxy to one node that notes the parts that pass, and can swallow one halfway or hold a batch of edits back. */
 final class Valve implements AutoCloseable {
+    static final Pattern NOTHING = Pattern.compile("(?!)");
+
     private static final Pattern PART = Pattern.compile("PUT \\S+/parts/(\\d+) ");
     private static final Pattern EDITS = Pattern.compile("POST \\S+/edits ");
 
@@ -23,6 +25,8 @@ final class Valve implements AutoCloseable {
     private volatile Runnable beforeEdits = () -> {};
     private volatile int swallowedPart;
     private volatile boolean used;
+    private volatile Pattern unanswered = NOTHING;
+    private final Set<Socket> toHangUp = ConcurrentHashMap.newKeySet();
 
     Valve(URI node) throws IOException {
         Thread.startVirtualThread(() -> {
@@ -57,6 +61,11 @@ final class Valve implements AutoCloseable {
         beforeEdits = meanwhile;
     }
 
+    /** Passes on the requests that match, and hangs up when their reply comes. */
+    void loseRepliesTo(Pattern request) {
+        unanswered = request;
+    }
+
     boolean wasUsed() {
         return used;
     }
@@ -84,6 +93,12 @@ final class Valve implements AutoCloseable {
             for (int length; (length = input.read(buffer)) > 0; ) {
                 used = true;
                 String text = new String(buffer, 0, length, ISO_8859_1);
+                if (toHangUp.contains(to)) {
+                    return;
+                }
+                if (unanswered.matcher(text).find()) {
+                    toHangUp.add(from);
+                }
                 if (EDITS.matcher(text).find()) {
                     holdBatch();
                 }

@@ -258,4 +258,25 @@ class LookupsTest extends FakeCluster {
         assertThatThrownBy(unsent::join).hasCauseInstanceOf(UnavailableException.class);
         assertThatThrownBy(() -> lookups.get(PRICES, "k")).isInstanceOf(UnavailableException.class);
     }
+
+    @Test
+    void staleCopyIsLeftWhileThePreferredOneIsDead() throws IOException {
+        placement.put("acme/prices", List.of("a", "b", "c"));
+        lookups = almanac.openLookups(PATIENT.withZone("a"));
+        await(() -> answeringCopy(PRICES).id.equals("a"));
+        copies.get(0).kill();
+        copies.get(1).stale = true;
+        await(() -> answeringCopy(PRICES).id.equals("c"));
+        assertThat(lookups.get(PRICES, "k").stale()).isFalse();
+    }
+
+    @Test
+    void silentTableIsForwardedThroughOneNodeOnly() {
+        lookups = almanac.openLookups(LookupOptions.DEFAULT);
+        copies.get(2).freeze();
+        copies.get(0).errorsByTable.put("acme/hosts", "UNAVAILABLE no copy answers");
+        copies.get(1).errorsByTable.put("acme/hosts", "UNAVAILABLE no copy answers");
+        assertThatThrownBy(() -> lookups.get(query("acme/hosts", "k"))).isInstanceOf(UnavailableException.class);
+        assertThat(copies.get(1).lookups).isEmpty();
+    }
 }

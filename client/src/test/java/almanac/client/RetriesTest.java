@@ -14,6 +14,8 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class RetriesTest {
@@ -184,7 +187,28 @@ class RetriesTest {
         Answer gateway = new Answer(404, "{\"error\":{\"code\":404,\"message\":\"No route\"}}", Map.of());
         Table table = answering(PATIENT, new Answer(502, "<html>", Map.of()), gateway);
         assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
-        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void proxysPageIsNoRefusalOfAFirstAttemptOrOfARead() {
+        Table table = answering(PATIENT, new Answer(404, "<html>", Map.of()));
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
+        assertThatThrownBy(table::info).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void refusedPollIsNoRefusalOfTheUpload() {
+        Table table = answering(PATIENT, Answer.error(401, "unauthorized"));
+        assertThatThrownBy(() -> table.upload("u").await(status -> {})).isInstanceOf(UnavailableException.class);
+    }
+
+    @Test
+    void largeFilesBaseIsFixedUnderItsKeyBeforeItIsRead(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("large.csv"), "k\n".repeat(3 << 20));
+        Table table = answering(PATIENT, Answer.error(412, "file_unknown"), Answer.ok("{'known': false}"), SAVED);
+        table.replace(Csv.of(file));
+        assertThat(requests.get(0).target()).contains("/replace?same_as=");
+        assertThat(requests.get(2).key()).isEqualTo(requests.get(0).key());
     }
 
     @Test
