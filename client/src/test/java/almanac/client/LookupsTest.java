@@ -271,12 +271,19 @@ class LookupsTest extends FakeCluster {
     }
 
     @Test
-    void silentTableIsForwardedThroughOneNodeOnly() {
-        lookups = almanac.openLookups(LookupOptions.DEFAULT);
+    void silentTablesAreForwardedThroughOneNodeOnly() {
+        List<TableName> silent = IntStream.range(0, 30)
+                .mapToObj(i -> TableName.parse("acme/t" + i))
+                .toList();
+        silent.forEach(table -> placement.put(table.toString(), List.of("c")));
+        lookups = almanac.openLookups(
+                LookupOptions.DEFAULT.withDeadline(Duration.ofSeconds(10)).withThreads(1));
+        await(() -> silent.stream().allMatch(table -> answeringCopy(table).id.equals("c")));
         copies.get(2).freeze();
-        copies.get(0).errorsByTable.put("acme/hosts", "UNAVAILABLE no copy answers");
-        copies.get(1).errorsByTable.put("acme/hosts", "UNAVAILABLE no copy answers");
-        assertThatThrownBy(() -> lookups.get(query("acme/hosts", "k"))).isInstanceOf(UnavailableException.class);
-        assertThat(copies.get(1).lookups).isEmpty();
+        List<CompletableFuture<Rows>> answers = silent.stream()
+                .map(table -> lookups.getAsync(new Query(table, List.of("k"))))
+                .toList();
+        assertThat(answers)
+                .allSatisfy(answer -> assertThat(answer.join().value(0, "node")).isEqualTo("a"));
     }
 }

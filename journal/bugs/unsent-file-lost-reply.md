@@ -1,0 +1,28 @@
+# The advised retry called a saved upload refused
+
+Names: clients-3
+State: fixed
+
+## Who found it
+
+An independent tester, which is a model. A model worked on it.
+
+## How it showed
+
+The reply to a file that was committed by its digest was lost. The advised `--idempotency-key` run exited 5.
+
+## Cause
+
+With a key the file goes in one request, which is another request than the digest of its parts.
+
+## Fix
+
+The command keeps a bookmark for the commit by digest, and advises the same command, which gets the first outcome. A lost reply to the dry run that recognises an export exits 7.
+
+## Cost
+
+One more small state file while the command runs.
+
+## Test
+
+`UploadTest.aLostReplyToAnUnsentFileIsSettledByTheSameCommand`.
