@@ -1,6 +1,6 @@
 # One dead or frozen node spoiled the Java client's lookups
 
-Names: clients-6, clients-7, clients-10
+Names: clients-7, clients-10
 State: fixed
 
 ## Who found it
@@ -9,20 +9,20 @@ An independent tester, which is a model. A model worked on it.
 
 ## How it showed
 
-Behind a balancer, lookups over HTTP failed while one node was frozen. With one copy dead, tables kept to a stale copy. Lookups in a frozen table failed those in missing tables.
+With one copy dead, tables kept to a stale copy. Lookups in a frozen table failed those in missing tables.
 
 ## Cause
 
-A late batch was split by table, and the pieces used up the eight places. Only a complaint about the preferred copy moved a table on. A silent table was forwarded through every node, and blocked each forwarding link.
+Only a complaint about the preferred copy moved a table on. A silent table was forwarded through every node, and blocked each forwarding link.
 
 ## Fix
 
-A late batch is sent again whole once, and its node is suspected. A table moves on from the copy that complained. A silent table is forwarded through one node.
+A table moves on from the copy that complained. A silent table is forwarded through one node.
 
 ## Cost
 
-A table that holds up a batch is set apart 0.5 s later than before. If that one forwarding node is down too, a table whose copies are out of reach waits for a new placement.
+If that one forwarding node is down too, a table whose copies are out of reach waits for a new placement.
 
 ## Test
 
-`LookupsTest.staleCopyIsLeftWhileThePreferredOneIsDead` and `silentTableIsForwardedThroughOneNodeOnly`.
+`LookupsTest.staleCopyIsLeftWhileThePreferredOneIsDead` and `silentTablesAreForwardedThroughOneNodeOnly`.

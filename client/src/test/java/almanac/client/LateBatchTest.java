@@ -3,7 +3,9 @@ package almanac.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
+import almanac.reference.KnownBug;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -55,5 +57,22 @@ class LateBatchTest extends FakeCluster {
                     .join();
         }
         assertThat(retriedTogether).isTrue();
+    }
+
+    @Test
+    @KnownBug("clients-6")
+    void batchesAtAFrozenNodeKeepNoLookupFromBeingSent() throws IOException {
+        for (FakeCopy copy : copies) {
+            copy.kill();
+        }
+        lookups = almanac.openLookups(HEDGING.withThreads(1));
+        for (int table = 0; table < 8; table++) {
+            String name = "t0-" + table;
+            var unused = lookups.getAsync(query("acme/" + name, "k"));
+            await(() -> asked.contains(name));
+        }
+        // The node that is well answers for a table that it has been asked for.
+        assertThat(lookups.getAsync(query("acme/t0-0", "k")).handle((rows, refused) -> true))
+                .succeedsWithin(Duration.ofSeconds(1));
     }
 }
