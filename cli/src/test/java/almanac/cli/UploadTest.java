@@ -226,13 +226,11 @@ class UploadTest {
     }
 
     private static boolean isReading(Running command) throws Exception {
-        String java = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-        if (!command.process().info().command().orElse("").endsWith("java")) {
-            return !command.process().isAlive();
-        }
-        Process dump = new ProcessBuilder(java, Long.toString(command.process().pid()), "Thread.print").start();
-        return new String(dump.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
-                .contains("PushbackInputStream.read");
+        // Linux names the call in which each thread waits. The launcher's shell reads pipes too.
+        String waits = "grep -qx java /proc/$0/comm && grep -qs pipe_read /proc/$0/task/*/wchan";
+        String pid = Long.toString(command.process().pid());
+        return !command.process().isAlive()
+                || new ProcessBuilder("bash", "-c", waits, pid).start().waitFor() == 0;
     }
 
     @Test
@@ -285,9 +283,9 @@ class UploadTest {
 
     @Test
     void aKeyRepeatedInAnotherPartNamesTheFilesOwnLines() throws Exception {
-        almanac.write("apart.csv", FILE.replace("\nk70000,", "\nk2,other\nk70000,"));
+        almanac.write("apart.csv", FILE.replace("\nk20000,", "\nk2,other\nk20000,"));
         Result result = almanac.run("upload acme/apart apart.csv --part-size 1").expect(Exit.REFUSED);
-        assertThat(result.err()).contains("apart.csv, line 140002: ", "the one on line 6,");
+        assertThat(result.err()).contains("apart.csv, line 40002: ", "the one on line 6,");
     }
 
     @Test
