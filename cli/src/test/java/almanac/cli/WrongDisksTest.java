@@ -10,6 +10,7 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.engine.Role;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
@@ -73,6 +74,26 @@ class WrongDisksTest {
         cluster.up();
         assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "2"));
         assertThat(prices.put("a", Map.of("price", "3")).version()).isEqualTo(version + 1);
+    }
+
+    @Test
+    @KnownBug("upkeep-known11")
+    void clusterWhoseEveryDiskWasRolledBackIsRefused() throws Exception {
+        ClusterConfig config = cluster.config();
+        cluster.killAll();
+        for (NodeConfig node : config.nodes()) {
+            FrozenFormatsTest.copy(config.folderOf(node), home.resolve("old-" + node.id()));
+        }
+        cluster.up();
+        Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())
+                .createTenant("acme");
+
+        cluster.killAll();
+        for (NodeConfig node : config.nodes()) {
+            Files.move(config.folderOf(node), home.resolve("real-" + node.id()));
+            Files.move(home.resolve("old-" + node.id()), config.folderOf(node));
+        }
+        assertThatThrownBy(cluster::up).hasMessageContaining("older");
     }
 
     private void swapDisk(String out, String in) throws IOException, InterruptedException {

@@ -1,0 +1,28 @@
+# With one of three pointer nodes lost, restarting another stops writes
+
+Names: record-5
+State: open
+
+## Who found it
+
+An independent tester, which is a model, from a limit in the project's own records. A model checked whether a fix is possible.
+
+## How it showed
+
+One pointer node and one store node were lost. Another of each restarted on its own sound disk, and edits got 503 until an operator acted.
+
+## Cause
+
+A restarted node neither votes nor counts as ready until it has caught up from the others.
+
+## Why it is open
+
+Say that a swap reached only the lost node and the restarted one, whose disk was then rolled back. The two that run are then in the very state that they would be in had the swap never happened. So a rule that lets them go on loses a confirmed write in that case. The same holds for an object on two store nodes. Five pointer nodes avoid it. No fix was tried.
+
+## Cost
+
+None.
+
+## Test
+
+`PointerRecoveryTest.writesGoOnAfterARestartBesideALostMember`, which is expected to fail.
