@@ -4,9 +4,11 @@ import almanac.engine.ErrorCode;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -50,6 +52,9 @@ final class LeaderRoute {
     private final MemberCalls calls;
     private final Set<Call> open = new LinkedHashSet<>();
     private final Set<NodeConfig> beingAsked = new HashSet<>();
+    /** Voters that this node's cluster.json doesn't list, as others have named them. */
+    private final Map<String, NodeConfig> unlisted = new HashMap<>();
+
     private @Nullable Report leader;
     private @Nullable NodeConfig leaderNode;
     private long eagerUntilNanos = System.nanoTime();
@@ -122,6 +127,8 @@ final class LeaderRoute {
         } else if (--ticksUntilSearch <= 0) {
             ticksUntilSearch = now - eagerUntilNanos < 0 ? 1 : TICKS_WHEN_NOT_EAGER;
             members.get().forEach(this::ask);
+            unlisted.keySet().removeIf(this::isListed);
+            List.copyOf(unlisted.values()).forEach(this::ask);
         }
     }
 
@@ -134,7 +141,26 @@ final class LeaderRoute {
         }
     }
 
+    private boolean isListed(String id) {
+        return members.get().stream().anyMatch(member -> member.id().equals(id));
+    }
+
+    /** While a new cluster.json is handed out, the leader may be a member that only the others know. */
+    private void learnVoters(NodeConfig member, Report report) {
+        List<String> strangers = report.voters().stream()
+                .filter(id -> report.listed().contains(id) && !isListed(id) && !unlisted.containsKey(id))
+                .toList();
+        if (report.ready() && !strangers.isEmpty()) {
+            calls.post(member, Wire.MEMBERS, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS)
+                    .map(Roll::read)
+                    .onSuccess(roll -> roll.members().stream()
+                            .filter(voter -> strangers.contains(voter.id()))
+                            .forEach(voter -> unlisted.put(voter.id(), voter)));
+        }
+    }
+
     private void consider(NodeConfig member, Report report) {
+        learnVoters(member, report);
         // A machine that was restored from when it was the only member leads a group of its own, whose swaps would be
         // lost.
         if (!report.leads() || (report.listed().size() == 1 && members.get().size() > 1)) {

@@ -126,6 +126,10 @@ final class Member implements AutoCloseable {
         return state.run();
     }
 
+    Roll roll() {
+        return new Roll(inFile);
+    }
+
     Report report() {
         State now = state;
         RaftRun run = now.run();

@@ -91,6 +91,8 @@ final class PointerEndpoint implements AutoCloseable {
         RaftRun run = member.run();
         if (path.equals(Wire.REPORT)) {
             response.end(Buffer.buffer(member.report().toBytes()));
+        } else if (path.equals(Wire.MEMBERS)) {
+            response.end(Buffer.buffer(member.roll().toBytes()));
         } else if (run == null) {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.SILENCE)) {

@@ -19,6 +19,7 @@ final class Wire {
     static final String RESYNC = "/resync";
     static final String IMAGE = "/image";
     static final String JOIN = "/join";
+    static final String MEMBERS = "/members";
     static final String REPORT = "/report";
     static final String SILENCE = "/silence";
 

@@ -73,6 +73,23 @@ class PointerChangesTest {
     }
 
     @Test
+    void nodeWhoseFileLacksTheLeaderFindsItThroughAnotherMember() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 1, Map.of());
+                RemotePointerStore withOldFile = new RemotePointerStore(group.cluster, group.network)) {
+            group.list(0, 1);
+            group.start(1);
+            awaitVoters(group, 0, 1);
+            await("the newcomer leads", () -> {
+                group.service(0).handOver();
+                return "leader".equals(group.service(1).status().get("role"));
+            });
+
+            await("a barrier passes", () -> withOldFile.barrier().join() > 0);
+            assertThat(group.service(1).status()).containsEntry("role", "leader");
+        }
+    }
+
+    @Test
     void machineRestoredFromWhenItWasTheOnlyMemberTakesNoSwapWithIt() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 1, Map.of())) {
             group.put("key", "kept");
