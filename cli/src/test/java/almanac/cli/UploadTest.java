@@ -106,6 +106,16 @@ class UploadTest {
     }
 
     @Test
+    void aNewTablesKeyIsTheFirstFilesFirstColumnWhicheverFileArrivesFirst() throws Exception {
+        almanac.write("large.csv", FILE);
+        almanac.write("reordered.csv", "note,sku\n,plain\n");
+        JsonNode result = almanac.ok("upload acme/reordered large.csv reordered.csv --json")
+                .json();
+        assertThat(result.required("key").asString()).isEqualTo("sku");
+        assertThat(result.required("rows").asLong()).isEqualTo(ROWS + 1);
+    }
+
+    @Test
     void aGzipFileThatWasCutShortIsRefused() throws Exception {
         almanac.write("whole.csv", FILE);
         Result result = almanac.run("upload acme/cut - --part-size 1 < <(gzip < whole.csv | head -c -20000)");

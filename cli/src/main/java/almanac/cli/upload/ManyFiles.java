@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Sends several files as one upload. Each is a part just as it is, as a warehouse exports them. */
@@ -31,6 +33,7 @@ final class ManyFiles implements InParts {
     private final int parallel;
     private final Progress progress;
     private final Meter meter = new Meter();
+    private final CompletableFuture<@Nullable Void> firstEnded = new CompletableFuture<>();
 
     /** Their streams are closed. */
     private final List<Source> sources = new ArrayList<>();
@@ -109,12 +112,29 @@ final class ManyFiles implements InParts {
     private void send(Upload upload, int number, boolean needed) {
         try {
             if (needed) {
-                upload.putPart(number, bodies.get(number - 1));
+                put(upload, number);
             } else {
                 meter.skip(sizes.get(number - 1));
             }
         } catch (RefusedException refused) {
             throw naming(refused, number);
+        } finally {
+            if (number == 1) {
+                firstEnded.complete(null);
+            }
+        }
+    }
+
+    /** The first file gives a new table its key. One that was refused before that was known is sent again. */
+    private void put(Upload upload, int number) {
+        try {
+            upload.putPart(number, bodies.get(number - 1));
+        } catch (RefusedException refused) {
+            if (!Failure.errorOf(refused).has("needs_part")) {
+                throw refused;
+            }
+            firstEnded.join();
+            upload.putPart(number, bodies.get(number - 1));
         }
     }
 

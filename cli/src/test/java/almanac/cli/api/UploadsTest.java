@@ -25,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +44,41 @@ class UploadsTest extends ApiContract {
                         .ok())
                 .isEqualTo(first);
         keyed.post(table + "/replace", DEARER).fails(422, "idempotency_key_reused");
+    }
+
+    @Test
+    void sameBytesWithAnotherContentTypeAreAnotherRequest() {
+        String file = "sku,name\njug,Café\n";
+        String part = table + "2/uploads/"
+                + http.post(table + "2/uploads", "").ok().path("upload").asString() + "/parts/1";
+        Map.of("POST", table + "/replace", "PUT", part).forEach((method, path) -> {
+            Function<String, Http.Reply> send = type -> http.with("Idempotency-Key", "same")
+                    .with("Content-Type", type)
+                    .send(method, path, file.getBytes(UTF_8));
+            JsonNode first = send.apply("text/csv; charset=iso-8859-1").ok();
+
+            send.apply("text/csv; charset=utf-8").fails(422, "idempotency_key_reused");
+            send.apply("application/x-ndjson; charset=iso-8859-1").fails(422, "idempotency_key_reused");
+            assertThat(send.apply("text/plain; charset=ISO-8859-1").ok()).isEqualTo(first);
+        });
+    }
+
+    @Test
+    void slowPartGetsTheOutcomeOfItsRetryThoughTheUploadHasEnded() throws IOException {
+        String file = manyRows(100_000);
+        Http builder = via("build-1");
+        String upload = table + "/uploads/"
+                + builder.post(table + "/uploads", "").ok().path("upload").asString();
+        try (Wire slow = Wire.request(
+                builder, "PUT " + upload + "/parts/1", "Idempotency-Key: part", "Content-Length: " + file.length())) {
+            slow.send(file.substring(0, file.length() - 3));
+            builder.with("Idempotency-Key", "part")
+                    .send("PUT", upload + "/parts/1", file.getBytes(UTF_8))
+                    .ok();
+            builder.post(upload + "/commit", "{\"parts\":1}").ok();
+
+            assertHas(slow.send(file.substring(file.length() - 3)).reply().ok(), "{'rows':100000}");
+        }
     }
 
     @Test
@@ -101,6 +137,23 @@ class UploadsTest extends ApiContract {
                             context.newPromise());
             context.channel().flush();
         });
+    }
+
+    @Test
+    void partThatIsRefusedUnderAGuessedKeySaysThatItNeedsPartOne() {
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().path("upload").asString();
+        byte[] second = "email,id\n,2\n".getBytes(UTF_8);
+        Http keyed = http.with("Idempotency-Key", "second");
+        assertThat(keyed.send("PUT", upload + "/parts/2", second)
+                        .fails(400, "invalid_csv")
+                        .toString())
+                .contains("\"needs_part\":1");
+
+        http.send("PUT", upload + "/parts/1", "id,email\n1,a\n".getBytes(UTF_8)).ok();
+        keyed.send("PUT", upload + "/parts/2", second).ok();
+
+        assertHas(http.post(upload + "/commit", "{\"parts\":2}").ok(), "{'key':'id','rows':2}");
     }
 
     @Test

@@ -5,6 +5,8 @@ import almanac.engine.Caller;
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.Sha256;
+import almanac.engine.port.Encoding;
+import almanac.engine.port.FileFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, St
     private static final int KEY_BYTES = 16;
     private static final int DIGEST_BYTES = 16;
 
+    private record WithFile(Object content, @Nullable String charset, FileFormat format) {}
+
     /** {@code content} is a record that holds all that the request says. */
     public static Request of(Caller caller, Object content) {
         byte[] key = Arrays.copyOf(Sha256.of(caller.idempotencyKey()), KEY_BYTES);
@@ -29,6 +33,16 @@ public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, St
                 Arrays.copyOf(Sha256.start().digest(asked), DIGEST_BYTES),
                 Cbor.fingerprintOf(asked),
                 caller.token());
+    }
+
+    /**
+     * For a request with a file, whose bytes are other rows in another charset or format. Earlier builds' fingerprints
+     * leave those out.
+     */
+    public static Request of(Caller caller, Object content, Encoding encoding) {
+        Request bare = of(caller, content);
+        Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
+        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token);
     }
 
     public static AlmanacException keyReused() {

@@ -86,13 +86,21 @@ public final class PartUploads {
         if (number < 1 || number > Limits.UPLOAD_PARTS) {
             throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
         }
-        Request request = Request.of(caller, new Put(id, number));
+        Request request = Request.of(caller, new Put(id, number), encoding);
         SummedBody summed = new SummedBody(node.scheduler(), body);
         return log.inSlot(table, () -> {
-            Outcome earlier = keyed.earlier(table, request);
-            Outcome outcome = earlier != null
-                    ? earlier
-                    : savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
+            Outcome outcome = keyed.earlier(table, request);
+            try {
+                if (outcome == null) {
+                    outcome = savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
+                }
+            } catch (AlmanacException e) {
+                // A twin under the same key may have been saved while this one's body came.
+                outcome = e.code().isRefusal() && caller.isKeyOwn() ? keyed.earlier(table, request) : null;
+                if (outcome == null) {
+                    throw e;
+                }
+            }
             if (outcome instanceof Outcome.PartSaved saved && summed.is(saved)) {
                 return saved.rows();
             }
@@ -115,10 +123,21 @@ public final class PartUploads {
         ObjectWriter objects = ObjectWriter.atRandom(node, id);
         try (Intake intake = new Intake(
                 node, parser, body, upload.options().dialectOfPart(encoding), number, log.quotaBytes(table))) {
+            boolean guessesKey = guessesKey(upload, current, number);
             Schema schema = likelySchema(upload, current, intake.header(), number);
             Arrivals arrivals = log.arrivals(record);
-            Received received = log.receiver(record, objects)
-                    .receive(intake, schema, arrivals.bytesBeside(number), () -> checkedTable(openRecord(table, id)));
+            Received received;
+            try {
+                received = log.receiver(record, objects)
+                        .receive(
+                                intake,
+                                schema,
+                                arrivals.bytesBeside(number),
+                                () -> checkedTable(openRecord(table, id)));
+            } catch (AlmanacException e) {
+                boolean isOfRow = e.code() == ErrorCode.INVALID_CSV || e.code() == ErrorCode.INVALID_FILE;
+                throw guessesKey && isOfRow ? e.with("needs_part", 1) : e;
+            }
             FileRef columns = schema.toFile();
             FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
             Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
@@ -216,6 +235,14 @@ public final class PartUploads {
             node.catalog().sync();
         }
         return log.end(table, id).orThrow();
+    }
+
+    /** Unless it is named, a new table's key is part 1's first column, and a part that comes before has only its own. */
+    private boolean guessesKey(Upload upload, Table current, int number) {
+        return number > 1
+                && !current.exists()
+                && upload.options().keyChoice().columns() == null
+                && node.catalog().get(Part.FAMILY, Part.name(upload.id(), 1)) == null;
     }
 
     /** The final order of a new table's columns is that of part 1. A part that guessed otherwise is written again. */

@@ -6,6 +6,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.Scheduler;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ final class SummedBody implements Body {
     private @Nullable String digest;
     private long length;
     private boolean ended;
+    private boolean isTaken;
+    private CompletableFuture<byte[]> lastRead = CompletableFuture.completedFuture(new byte[0]);
 
     SummedBody(Scheduler scheduler, Body body) {
         this.scheduler = scheduler;
@@ -26,8 +29,12 @@ final class SummedBody implements Body {
     }
 
     @Override
-    public CompletableFuture<byte[]> next() {
-        return scheduler.spawn(this::read);
+    public synchronized CompletableFuture<byte[]> next() {
+        if (isTaken) {
+            return CompletableFuture.failedFuture(new CancellationException());
+        }
+        lastRead = scheduler.spawn(this::read);
+        return lastRead.copy();
     }
 
     @Override
@@ -37,6 +44,7 @@ final class SummedBody implements Body {
 
     /** Reads whatever is left. */
     String digest() {
+        scheduler.await(takeFromParser());
         while (!ended) {
             read();
         }
@@ -52,6 +60,12 @@ final class SummedBody implements Body {
         return saved.digest() != null
                 ? own.equals(saved.digest())
                 : saved.sum() == (length << Integer.SIZE | crc.getValue());
+    }
+
+    /** A parser that was stopped early may still be waiting for a piece, and then ask for the next. */
+    private synchronized CompletableFuture<byte[]> takeFromParser() {
+        isTaken = true;
+        return lastRead;
     }
 
     private byte[] read() {

@@ -60,8 +60,7 @@ public final class Uploads {
     }
 
     public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding) {
-        Request request = Request.of(caller, new Replace("replace", options));
-        Upload draft = log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
+        Upload draft = draft(table, caller, options, encoding);
         try (Intake intake =
                 new Intake(node, parser, body, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
@@ -90,8 +89,7 @@ public final class Uploads {
      */
     public UploadResult repeat(
             TableName table, Caller caller, UploadOptions options, String digest, Encoding encoding) {
-        Upload draft =
-                log.draft(table, Upload.Kind.ONE_REQUEST, Request.of(caller, new Replace("replace", options)), options);
+        Upload draft = draft(table, caller, options, encoding);
         Outcome.Ended end = attempt(draft, () -> null, workflow -> {
             workflow.setDigest(digest);
             workflow.upload().checkOpening(node.table(table), history);
@@ -128,6 +126,12 @@ public final class Uploads {
             return ((Outcome.Ended) earlier).orThrow();
         }
         return restore(table, request, restore);
+    }
+
+    private Upload draft(TableName table, Caller caller, UploadOptions options, Encoding sent) {
+        Encoding read = options.dialectOfFile(sent).encoding();
+        Request request = Request.of(caller, new Replace("replace", options), read);
+        return log.draft(table, Upload.Kind.ONE_REQUEST, request, options);
     }
 
     private Restore undoing(TableName table, long upload) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
+import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
 import almanac.engine.quota.Limit;
 import almanac.engine.upload.Upload;
@@ -14,6 +15,7 @@ import almanac.engine.upload.UploadResult;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,28 @@ class LateRetriesTest {
             assertThat(part(scene, "first", id, "k,wrong", "j,wrong")).isEqualTo(2);
             assertRefused(ErrorCode.UPLOAD_CLOSED, () -> part(scene, "third", id, "k,late"));
             scene.settle();
+        });
+    }
+
+    @Test
+    void slowTryOfAPartGetsTheOutcomeOfItsRetryThoughTheUploadHasEnded() {
+        Scene.small(scene -> {
+            long id = open(scene, scene.upload(TABLE, "", "id,a", "k,1"));
+            Csv csv = new Csv(List.of("id", "a"), List.of(Map.of("id", "k", "a", "1")), false);
+            Body bytes = csv.body(scene.outside, 0, false);
+            CompletableFuture<byte[]> end = new CompletableFuture<>();
+            Body slow = () -> bytes.next()
+                    .thenCompose(piece -> piece.length > 0 ? CompletableFuture.completedFuture(piece) : end);
+            CompletableFuture<Long> first = scene.front.serve(
+                    engine -> engine.builder().parts().putPart(TABLE, key("part"), id, 1, slow, Encoding.PLAIN));
+            scene.outside.sleep(1000);
+            assertThat(part(scene, "part", id, "k,1")).isOne();
+            commit(scene, "commit", id);
+            scene.outside.sleep(1000);
+
+            end.complete(new byte[0]);
+
+            assertThat(scene.outside.await(first)).isOne();
         });
     }
 
