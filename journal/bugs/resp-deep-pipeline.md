@@ -22,7 +22,7 @@ Reading on at once was dropped: a client that reads and writes at the same time 
 
 ## Cost
 
-Such a pipeline pauses for a second. A client that is far ahead with its writes, and stops reading for a second, now gets the error where it was held back.
+Such a pipeline pauses for a second.
 
 ## Tests
 

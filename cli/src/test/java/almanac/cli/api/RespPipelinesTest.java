@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,18 @@ class RespPipelinesTest extends ApiContract {
             List<String> lines = wire.rest().lines().toList();
             assertThat(lines.getLast()).startsWith("-TOO_LARGE ");
             assertThat(lines.subList(0, lines.size() - 1)).containsOnly("$1000", "x".repeat(1000));
+        }
+    }
+
+    @Test
+    void clientThatIsFarAheadWithItsWritesAndPausesIsOnlyHeldBack() throws Exception {
+        String echo = "ECHO " + "x".repeat(1000) + "\r\n";
+        try (ExecutorService writer = Executors.newSingleThreadExecutor();
+                Wire wire = connect()) {
+            Future<Wire> sent = writer.submit(() -> wire.send(echo.repeat(100_000) + "QUIT\r\n"));
+            Thread.sleep(4000);
+            assertThat(wire.rest().lines().filter("$1000"::equals).count()).isEqualTo(100_000);
+            sent.get();
         }
     }
 

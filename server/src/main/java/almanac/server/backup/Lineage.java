@@ -28,7 +28,7 @@ public record Lineage(@Nullable String cluster, String line, List<Span> spans) {
         private boolean includes(Span other) {
             return branch.equals(other.branch)
                     && through >= other.through
-                    && !(branch.startsWith(WITHOUT_IDENTITY) && through - other.through > VersionJump.LEAST_JUMP / 2);
+                    && !(branch.startsWith(WITHOUT_IDENTITY) && VersionJump.liesBetween(other.through, through));
         }
     }
 

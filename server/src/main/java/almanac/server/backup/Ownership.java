@@ -1,7 +1,7 @@
 package almanac.server.backup;
 
 import almanac.engine.access.Tenant;
-import almanac.engine.catalog.Recovered;
+import almanac.engine.catalog.Identity;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,11 +21,14 @@ record Ownership(Lineage lineage, OperatorMap.Records records) {
 
     /**
      * In release 0.1.0 an admin token outlived a recovery or a new format, and it may have been rotated since. So the backup
-     * must lie between this cluster's last recovery and now, and its tenants must have been made when this cluster's were.
+     * must lie before this cluster's upgrade, with no recovery since, and have the tenants that this cluster had at its time.
      */
     private boolean coversWithoutIdentity(Shelf.Entry entry) {
-        Recovered recovered = records.of(Recovered.FAMILY).get("");
-        if (entry.revision() > records.revision() || (recovered != null && entry.revision() < recovered.version())) {
+        Identity identity = records.of(Identity.FAMILY).get("");
+        long upgrade = identity == null || identity.eras().isEmpty()
+                ? records.revision()
+                : identity.eras().getFirst().after();
+        if (entry.revision() > upgrade || VersionJump.liesBetween(entry.revision(), upgrade)) {
             return false;
         }
         Map<String, Tenant> present = records.of(Tenant.FAMILY);
@@ -34,7 +37,7 @@ record Ownership(Lineage lineage, OperatorMap.Records records) {
             Tenant tenant = present.get(saved.getKey());
             if (tenant != null && tenant.createdMillis() == saved.getValue().createdMillis()) {
                 hasEvidence = true;
-            } else if (tenant == null || tenant.deletions().isEmpty()) {
+            } else if (tenant == null || tenant.deletions().isEmpty() || tenant.createdMillis() < entry.wallMillis()) {
                 return false;
             }
         }

@@ -21,6 +21,11 @@ final class VersionJump {
 
     private VersionJump() {}
 
+    /** Whether two revisions are so far apart that a recovery must have come between them. */
+    static boolean liesBetween(long earlier, long later) {
+        return later - earlier > LEAST_JUMP / 2;
+    }
+
     /** @param declared the highest version that the operator knows of, which stands in for a clock that is behind */
     static long choose(long nowMillis, Known known, OptionalLong declared) {
         if (nowMillis < known.wallMillis() - CLOCK_SKEW_MILLIS && declared.isEmpty()) {

@@ -43,10 +43,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** With this much input ahead of it, a connection reads no more. */
     private static final int AHEAD_BYTES = 64 << 10;
 
-    /** A client that has read nothing for this long may be one that writes all of a pipeline first. */
-    private static final long READ_ON_MILLIS = 1000;
-
-    /** Of such a pipeline, a connection holds up to this part of the node's budget, and this many bytes. */
+    /** Of a pipeline whose replies aren't read, a connection holds up to this part of the node's budget, and this many bytes. */
     private static final int PART_OF_BUDGET = 8;
 
     private static final int MOST_AHEAD_BYTES = 256 << 20;
@@ -63,12 +60,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private final Turn turn;
     private final RespWriter out;
     private final Channel channel;
+    private final ReadAhead readAhead;
 
     private @Nullable ScheduledFuture<?> stallCheck;
-    /** Set while the client reads nothing. Once it has run, the connection reads on all the same. */
-    private @Nullable ScheduledFuture<?> readOn;
-
-    private boolean readsOn;
     private @Nullable Charge charge;
     /** Whether the socket has taken nothing of the unsent replies since the last check. */
     private boolean stuck;
@@ -98,6 +92,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         this.turn = turn;
         this.out = turn.out;
         this.channel = channel;
+        this.readAhead = new ReadAhead(channel.eventLoop(), () -> resumeSoon());
     }
 
     @Override
@@ -158,11 +153,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
             stuck = false;
-            readsOn = false;
-            if (readOn != null) {
-                readOn.cancel(false);
-                readOn = null;
-            }
+            readAhead.clientHasRead();
             resumeSoon();
         }
     }
@@ -171,6 +162,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         requireNonNull(stallCheck).cancel(false);
+        readAhead.clientHasRead();
         replies.discard();
         putOff.clear();
         if (charge != null) {
@@ -384,7 +376,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         watchForDeepPipeline();
         // Turning it on again after the end of the input would close the connection.
         setReading(!inputEnded
-                && (ending || readsOn || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
+                && (ending || readAhead.readsOn() || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
         boolean over = ending && replies.isEmpty() && putOff.isEmpty();
         if (!over) {
             // A flush is also what tells the handler of idle connections that this is none.
@@ -405,21 +397,23 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** A client that is blocked in its write would never read, and each side would wait for the other. */
     private void watchForDeepPipeline() {
-        if (readOn == null && !channel.isWritable() && session.hasToken()) {
-            Runnable start = () -> {
-                readsOn = true;
-                resumeSoon();
-            };
-            readOn = channel.eventLoop().schedule(start, READ_ON_MILLIS, TimeUnit.MILLISECONDS);
+        if (channel.isActive() && !channel.isWritable() && session.hasToken()) {
+            readAhead.clientIsBehind();
         }
-        if (readsOn && !ending) {
-            long mostBytes = Math.min(session.budget().bytes() / PART_OF_BUDGET, MOST_AHEAD_BYTES);
-            if (parser.unreadBytes() > mostBytes) {
-                refuseRest(ErrorCode.TOO_LARGE.because("This node holds at most " + (mostBytes >> 20)
-                        + " MiB of a pipeline whose replies aren't read. Send fewer commands at a time."));
-            }
+        long mostBytes = Math.min(session.budget().bytes() / PART_OF_BUDGET, MOST_AHEAD_BYTES);
+        boolean tooDeep = parser.unreadBytes() > mostBytes;
+        if (readAhead.readsOn() && tooDeep) {
+            readAhead.setFull(true);
+        } else if (drained || parser.unreadBytes() <= AHEAD_BYTES) {
+            readAhead.setFull(false);
+        }
+        if (readAhead.mustRefuse() && !ending) {
+            refuseRest(
+                    tooDeep
+                            ? ErrorCode.TOO_LARGE.because("This node holds at most " + (mostBytes >> 20)
+                                    + " MiB of a pipeline whose replies aren't read. Send fewer commands at a time.")
+                            : session.budget().refusal());
         }
     }
 
@@ -457,7 +451,12 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         if (more < 0 || ending) {
             charge.force(more);
         } else if (!charge.tryAdd(more)) {
-            if (unsent > 0 && !readsOn) {
+            if ((readAhead.readsOn() || readAhead.isFull()) && parser.unreadBytes() > AHEAD_BYTES) {
+                // It takes in no more until it has run what it holds.
+                charge.force(more);
+                readAhead.setFull(true);
+                setReading(false);
+            } else if (unsent > 0) {
                 drop();
             } else {
                 refuseRest(session.budget().refusal());
