@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, and the wrong guesses.
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses. [bugs/](bugs) has one file for each bug.
 
 ## The table and its writes
 

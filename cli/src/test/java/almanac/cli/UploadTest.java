@@ -293,9 +293,9 @@ class UploadTest {
 
     @Test
     void aKeyRepeatedInAnotherPartNamesTheFilesOwnLines() throws Exception {
-        almanac.write("apart.csv", FILE.replace("\nk20000,", "\nk2,other\nk20000,"));
+        almanac.write("apart.csv", FILE.replace("\nnote", " note").replace("\nk20000,", "\nk2,other\nk20000,"));
         Result result = almanac.run("upload acme/apart apart.csv --part-size 1").expect(Exit.REFUSED);
-        assertThat(result.err()).contains("apart.csv, line 40002: ", "the one on line 6,");
+        assertThat(result.err()).contains("apart.csv, line 20002: ", "the one on line 4,");
     }
 
     @Test

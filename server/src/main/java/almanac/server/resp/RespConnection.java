@@ -376,7 +376,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         watchForDeepPipeline();
         // Turning it on again after the end of the input would close the connection.
         setReading(!inputEnded
-                && (ending || readAhead.readsOn() || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
+                && (ending
+                        || readAhead.readsOn()
+                        || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
         boolean over = ending && replies.isEmpty() && putOff.isEmpty();
         if (!over) {
             // A flush is also what tells the handler of idle connections that this is none.
