@@ -321,6 +321,7 @@ export function everyday() {
     await dropFile(`${name}.v1.csv`, HOSTS.replace("bronze", "tin"));
     await see("What will change");
     await page.getByLabel("All of the table's rows").check();
+    await page.getByLabel("The file was exported from this table").check();
     await button("Preview changes").click();
     await button("Keep those edits on top").click();
     assert.equal(await page.getByLabel("Base version").inputValue(), "1");
@@ -447,6 +448,8 @@ export function everyday() {
 
     await press("Escape", "n", "0", "Tab", "1", "Tab", "2", "Enter");
     await see("Added in version 5");
+    await press("Escape", "/", "Enter");
+    await page.locator("td:focus").waitFor();
     await press("Control+End");
     await focused("bronze");
     await press("Delete", "Tab", "Tab", "Enter");

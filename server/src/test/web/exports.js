@@ -5,6 +5,7 @@ import { it } from "node:test";
 import {
   button,
   cluster,
+  colleagueSets,
   download,
   dropFile,
   HOSTS,
@@ -25,6 +26,44 @@ export function returnedExports() {
     await page.getByRole("button", { name: /^(Save as edits of|Replace) / }).click();
     await see("Rows against version 1: 0 added, 1 changed, 0 removed.");
     assert.deepEqual(await storedRows(), ["1,Anna,+44 20 7946 0001", "3,Cy,=1+1", "@bob,Bob,-"]);
+  });
+
+  it("ends no edit for a file that only has an export's name", async () => {
+    await openTable();
+    await colleagueSets("web-3", { tier: "fixed" });
+    await dropFile(`${name}.v2.csv`, HOSTS.replaceAll("core", "edge"));
+    await button(`Replace ${name}`).click();
+    await see("Uploaded 3 rows");
+    assert.deepEqual(await storedRows(), ["web-1,edge,gold", "web-2,edge,silver", "web-3,search,fixed"]);
+  });
+
+  it("asks what a file is before it takes it for an export in which an edit was changed", async () => {
+    await openTable();
+    await colleagueSets("web-3", { tier: "fixed" });
+    const commit = page.getByRole("button", { name: /^(Save as edits of|Replace) / });
+    await dropFile(`${name}.v2.csv`, HOSTS);
+    await commit.or(button("No, keep the edits")).waitFor();
+    assert.equal(await commit.count(), 0);
+    await button("No, keep the edits").click();
+    await commit.click();
+    await see("Uploaded 3 rows");
+    assert.equal((await storedRows())[2], "web-3,search,fixed");
+
+    await dropFile(`${name}.v2.csv`, HOSTS.replace("bronze", "mine"));
+    await button("Yes, save my changes as edits").click();
+    await commit.click();
+    await see("Saved the changes as version 4");
+    assert.equal((await storedRows())[2], "web-3,search,mine");
+  });
+
+  it("takes an export that repeats the earlier edits for one without asking", async () => {
+    await openTable();
+    await colleagueSets("web-3", { tier: "fixed" });
+    await colleagueSets("web-2", { tier: "later" });
+    await dropFile(`${name}.v2.csv`, HOSTS.replace("bronze", "fixed").replace("gold", "mine"));
+    await button(`Save as edits of ${name}`).click();
+    await see("Saved the changes as version 4");
+    assert.deepEqual(await storedRows(), ["web-1,core,mine", "web-2,core,later", "web-3,search,fixed"]);
   });
 
   it("names the cell that a later upload changed too", async () => {

@@ -29,6 +29,19 @@ export function typing() {
     await press("Control+v");
   }
 
+  /**
+   * Holds requests back until the function that it gives is called.
+   * @param {RegExp} url
+   */
+  async function holdBack(url) {
+    let release = () => {};
+    const released = new Promise((resolve) => {
+      release = () => resolve(null);
+    });
+    await page.route(url, (route) => released.then(() => route.continue()));
+    return release;
+  }
+
   it("takes every printable character as the start of a value, and runs no shortcut for it", async () => {
     await openTable(numberedRows(250));
     await button("Next page").click();
@@ -168,11 +181,7 @@ export function typing() {
     await cell("gold").click();
     await press(..."tin", "Enter");
     await see("Saved as version 2");
-    let release = () => {};
-    const released = new Promise((resolve) => {
-      release = () => resolve(null);
-    });
-    await page.route(/\/row\?key=web-2$/, (route) => released.then(() => route.continue()));
+    const release = await holdBack(/\/row\?key=web-2$/);
     await cell("silver").click();
     await press(..."oops", "Enter", "Control+z");
     release();
@@ -191,6 +200,98 @@ export function typing() {
     await press(..."Paris", "Tab", ..."New", "Space", ..."York", "Tab", "x", "Enter");
     await button("Keep theirs").click({ timeout: 10_000 });
     assert.equal((await storedRows())[0], "web-1,theirs,gold");
+  });
+
+  it("adds rows that are typed one after another, however late each is saved", async () => {
+    await openTable();
+    await button("Add row").click();
+    const release = await holdBack(/\/row\?key=a$/);
+    await press("a", "Tab", "1", "Enter", "b", "Tab", "2", "Enter");
+    await button("Add row").click();
+    await press("c", "Tab");
+    release();
+    await cell("a").waitFor();
+    await press("3", "Enter");
+    await see("Added in version 4");
+    await press("d", "Tab", "4", "Enter");
+    await see("Added in version 5");
+    assert.deepEqual((await storedRows()).slice(0, 4), ["a,1,", "b,2,", "c,3,", "d,4,"]);
+  });
+
+  it("saves no part of a value that is begun before the row that was looked for has come", async () => {
+    await openTable(numberedRows(2500));
+    await page.getByRole("gridcell").nth(1).click();
+    const release = await holdBack(/\/lookup$/);
+    await page.getByLabel("Find").fill("k7");
+    await press("Enter", "p", "Backspace", "ArrowRight");
+    release();
+    await page.getByText("1 row", { exact: true }).waitFor();
+    await press(..."ayments", "Enter");
+    await see(/Saved as|Nothing was saved/);
+    assert.equal((await storedRow("k7")).value, "v7");
+  });
+
+  it("takes a whole value straight after Enter in Find, once the row is in sight", async () => {
+    await openTable(numberedRows(2500));
+    await page.getByRole("gridcell").nth(1).click();
+    await page.getByLabel("Find").fill("k7");
+    await page.getByText("1 row", { exact: true }).waitFor();
+    const release = await holdBack(/\/lookup$/);
+    await press("Enter", "p");
+    release();
+    await page.locator("td:focus, td textarea:focus").waitFor();
+    await press(..."ayments", "Enter");
+    await see("Saved as version 2");
+    assert.equal((await storedRow("k7")).value, "payments");
+  });
+
+  it("deletes no row for the keys that clear and fill a spreadsheet's cells", async () => {
+    await openTable();
+    for (const keys of [
+      ["x", "Tab", "Tab"],
+      ["Tab", "Delete", "Tab"],
+      ["x", "Tab"],
+    ]) {
+      await cell("silver").click();
+      await press("Delete", ...keys, "Enter");
+      assert.equal(await page.locator("dialog[open]").count(), 1);
+      await button("Cancel").click();
+    }
+    assert.deepEqual(await storedRows(), HOSTS.split("\n").slice(1, -1));
+  });
+
+  it("drops the line break that ends a cell pasted from a spreadsheet, but not one pasted among lines", async () => {
+    await openTable('host,team,note\nweb-1,core,"a\nb"\n');
+    await cell("core").dblclick();
+    await paste("ops\r\n");
+    await press("Tab", "Enter", "Control+Home");
+    await paste("first\n");
+    await press("Enter");
+    await see("Saved as version 3");
+    assert.deepEqual(await storedRow("web-1"), { host: "web-1", team: "ops", note: "first\na\nb" });
+  });
+
+  it("leaves a cell as it is after Space and a click elsewhere", async () => {
+    await openTable();
+    await cell("gold").click();
+    await press("Space");
+    await cell("bronze").click();
+    await press("Space", "Enter");
+    await see("Saved as version");
+    assert.deepEqual(await storedRows(), ["web-1,core,gold", "web-2,core,silver", "web-3,search, "]);
+  });
+
+  it("says that a row stays away if its deletion is undone after a file has dropped it", async () => {
+    await openTable();
+    await cell("gold").click();
+    await press("Delete");
+    await button("Delete").click();
+    await see("Deleted in version 2");
+    await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core,gold\n", ""));
+    await press("Control+z");
+    await see("in version 4");
+    assert.equal((await storedRows()).length, 2);
+    assert.match(await page.locator(".toast").innerText(), /the last file lacks this row/);
   });
 
   it("says that a column is gone if it is renamed under an edit", async () => {

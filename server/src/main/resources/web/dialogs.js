@@ -67,11 +67,13 @@ export function confirm({ title, accept, decline = "Cancel", danger, unasked, de
   const dialog = openDialog(title, form(submit, "stack", ...content, problem, element("div", "actions end", no, yes)));
   const focusFirst = () => (dialog.querySelector("input") ?? (unasked ? dialog : yes)).focus();
   focusFirst();
-  const hearsAt = performance.now() + deafMillis;
+  let hearsAt = performance.now() + deafMillis;
   dialog.onkeydown = (event) => {
-    const isText = unasked && /^\S$/u.test(event.key) && !event.ctrlKey && !event.metaKey;
+    const isText =
+      unasked && /^(\S|Dead|Process|Backspace|Delete)$/u.test(event.key) && !event.ctrlKey && !event.metaKey;
     if (!isText && performance.now() >= hearsAt) return;
-    // Text is meant for a cell, and so is the Enter or the space that follows it.
+    // Text is meant for a cell, and so is every key that follows it without a pause.
+    if (event.key !== "Escape") hearsAt = performance.now() + STILL_MILLIS;
     event.preventDefault();
     focusFirst();
   };

@@ -9,9 +9,10 @@ import { textBox } from "./text-box.js";
  * @param {{key: KeyColumns, columns: string[]}} shape
  * @param {string[]} keyCells to start with
  * @param {(key: string, row: Row) => Promise<boolean>} add says whether the row was saved
+ * @param {() => unknown} next gives the keys that follow Enter a place, so that they change no row
  * @param {() => unknown} discarded
  */
-export function draftRow(shape, keyCells, add, discarded) {
+export function draftRow(shape, keyCells, add, next, discarded) {
   const keyColumns = keyColumnsOf(shape);
   const boxes = shape.columns.map((column) =>
     textBox(keyCells[keyColumns.indexOf(column)] ?? "", {
@@ -25,18 +26,26 @@ export function draftRow(shape, keyCells, add, discarded) {
   // A cell that is copied from a spreadsheet ends in a line break, and no lookup would find such a key.
   const typed = (/** @type {string} */ column, /** @type {number} */ index) =>
     keyColumns.includes(column) ? boxes[index].read().replace(/\r?\n$/, "") : boxes[index].read();
-  const save = async () => {
+  const setBusy = (/** @type {boolean} */ busy) => {
+    line.ariaBusy = busy ? "true" : null;
+    for (const { view } of boxes) view.readOnly = busy;
+  };
+  /** @param {() => unknown} [begun] */
+  const save = async (begun) => {
     if (line.ariaBusy || !boxes.every(({ view }) => view.reportValidity())) return;
-    line.ariaBusy = "true";
+    if (boxes.every((box) => box.read() === "")) return;
+    setBusy(true);
+    begun?.();
     const row = Object.fromEntries(shape.columns.map((column, index) => [column, typed(column, index)]));
     if (await add(keyOf(shape, row), row)) line.remove();
-    line.ariaBusy = null;
+    setBusy(false);
   };
   const discard = () => {
     line.remove();
     discarded();
   };
-  const actions = element("div", "actions", button("Add", save, { className: "primary" }), button("Cancel", discard));
+  const submit = button("Add", save, { className: "primary" });
+  const actions = element("div", "actions", submit, button("Cancel", discard));
   const line = element(
     "tr",
     "draft",
@@ -46,9 +55,13 @@ export function draftRow(shape, keyCells, add, discarded) {
   line.onkeydown = (event) => {
     if (event.isComposing) return;
     if (event.key === "Escape") discard();
-    if (event.key === "Enter" && !event.shiftKey && event.target instanceof HTMLTextAreaElement) {
+    if (
+      event.key === "Enter" &&
+      !event.shiftKey &&
+      (event.target instanceof HTMLTextAreaElement || event.target === submit)
+    ) {
       event.preventDefault();
-      save();
+      save(next);
     }
   };
   guardTyping(line, () => boxes.some((box) => box.isChanged()));

@@ -7,6 +7,7 @@ import { isTyping } from "./keyboard.js";
 import { keyColumnsOf, keyOf } from "./keys.js";
 import { guardTyping } from "./leaving.js";
 import { textBox } from "./text-box.js";
+import { pauseInTyping } from "./timing.js";
 
 const ROWS_PER_JUMP = 10;
 
@@ -42,6 +43,8 @@ export class Grid {
   /** @type {Screen | null} held back until the open editor closes */
   #waiting = null;
   #editing = false;
+  /** @type {{missed: boolean} | null} while the user waits for rows to choose from */
+  #holding = null;
   #row = 0;
   #column = 0;
   /** @type {string | null} the key of the row that the user is deleting */
@@ -136,6 +139,22 @@ export class Grid {
     if (this.#editing) return;
     this.#select(this.#indexOf(key), this.#column);
     this.#cell()?.focus();
+  }
+
+  /**
+   * Keys that come before the rows go nowhere. Nor do those after them, which would be the rest of a value.
+   * @param {Promise<unknown>} rows
+   * @returns {Promise<boolean>} whether the user is still waiting for a cell
+   */
+  async holdKeysUntil(rows) {
+    const holding = { missed: false };
+    this.#holding = holding;
+    this.#body.focus({ preventScroll: true });
+    await rows;
+    if (holding.missed) await pauseInTyping();
+    if (this.#holding !== holding) return false;
+    this.#holding = null;
+    return !holding.missed && document.activeElement === this.#body;
   }
 
   /** @param {string} column */
@@ -239,7 +258,7 @@ export class Grid {
     if (this.#replacesCell(event)) {
       // The key goes on to the editor, and to no shortcut.
       event.stopPropagation();
-      return this.#edit();
+      return this.#edit(event.key === " ");
     }
     if (event.altKey) return;
     const far = event.ctrlKey || event.metaKey ? Infinity : 0;
@@ -272,7 +291,10 @@ export class Grid {
 
   /** @param {KeyboardEvent} event */
   #onKeyWithoutCell(event) {
-    if (this.#replacesCell(event)) toast("The cell that you had selected has left the list. Choose another.");
+    if (this.#holding && (this.#replacesCell(event) || /^(Arrow|Tab$)/.test(event.key))) {
+      this.#holding.missed = true;
+      toast("Nothing was saved: you began before the rows had come. Choose a cell.");
+    } else if (this.#replacesCell(event)) toast("The cell that you had selected has left the list. Choose another.");
     else if (event.key.startsWith("Arrow")) this.#move(0, 0);
     else if (event.key === "Escape") this.#body.blur();
     // Tab would go to a cell of another row, and the rest of the typing with it.
@@ -288,8 +310,11 @@ export class Grid {
     this.#removing = null;
   }
 
-  /** The key, and every cell of a reader, open read-only, which still shows the whole text and lets it be copied. */
-  #edit() {
+  /**
+   * The key, and every cell of a reader, open read-only, which still shows the whole text and lets it be copied.
+   * @param {boolean} bySpace which may have been meant to scroll, so that only Enter or Tab saves spaces alone
+   */
+  #edit(bySpace = false) {
     const cell = this.#cell();
     if (this.#editing || !cell) return;
     const seen = this.#rowAt(this.#row);
@@ -311,7 +336,8 @@ export class Grid {
     };
     guardTyping(editor, text.isChanged);
     // Another window, or a question that opens meanwhile, is no sign that the typing is done.
-    editor.onblur = () => document.hasFocus() && !document.querySelector("dialog[open]") && close(true);
+    editor.onblur = () =>
+      document.hasFocus() && !document.querySelector("dialog[open]") && close(!bySpace || text.read().trim() !== "");
     editor.onkeydown = (event) => {
       if (
         event.isComposing ||

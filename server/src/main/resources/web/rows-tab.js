@@ -13,7 +13,7 @@ import { addRow, deleteRow, saveCell } from "./row-edits.js";
 import { RowPages } from "./row-pages.js";
 import { mayWrite } from "./session.js";
 import { inTurn } from "./timing.js";
-import { undoDeletion, undoPatch } from "./undo.js";
+import { undoDeletion, undoneDeletionText, undoPatch } from "./undo.js";
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -159,8 +159,11 @@ class RowsTab {
   }
 
   async #enterGrid() {
-    await this.#load();
-    this.#grid.focus(this.#find.value);
+    const isInSight =
+      this.#waitingLoads === 0 && this.#pages.query === this.#find.value && !this.#problem.hasChildNodes();
+    if (!isInSight && !(await this.#grid.holdKeysUntil(this.#load()))) return;
+    if (this.#screen?.rows.length && !this.#problem.hasChildNodes()) this.#grid.focus(this.#find.value);
+    else this.#find.focus();
   }
 
   /** @param {number} step */
@@ -233,38 +236,42 @@ class RowsTab {
     const { version, row, held } = deleted;
     const takeBack = async () =>
       (held && (await undoDeletion(this.#table, key, cellsOf(row, held), version))) ?? addRow(this.#table, key, row);
-    toast(`Deleted in version ${version}`, turn === this.#editsBegun ? () => this.#insert(key, takeBack) : undefined);
+    const undo = () => this.#insert(key, takeBack, (undone) => undoneDeletionText(this.#table, key, undone));
+    toast(`Deleted in version ${version}`, turn === this.#editsBegun ? undo : undefined);
   }
 
   /** @param {string} key */
   #draft(key) {
     const area = this.#grid.draftArea;
-    if (this.#screen && !area.hasChildNodes()) {
-      area.append(
-        draftRow(
-          this.#screen,
-          typedKeyCells(this.#screen, key),
-          (typed, row) => this.#insert(typed, () => addRow(this.#table, typed, row)),
-          () => this.#add.focus(),
-        ),
-      );
-    }
-    area.querySelector("textarea")?.focus();
+    if (!this.#screen) return;
+    area.querySelector(".draft:not(.unsaved, [aria-busy])")?.remove();
+    const line = draftRow(
+      this.#screen,
+      typedKeyCells(this.#screen, key),
+      (typed, row) => this.#insert(typed, () => addRow(this.#table, typed, row)),
+      () => this.#draft(""),
+      () => this.#add.focus(),
+    );
+    area.append(line);
+    line.querySelector("textarea")?.focus();
   }
 
   /**
    * @param {string} key
    * @param {() => Promise<number | null>} add
+   * @param {(version: number) => Promise<string>} report
    */
-  async #insert(key, add) {
+  async #insert(key, add, report = async (version) => `Added in version ${version}`) {
     const focused = document.activeElement;
     const version = await this.#write(`add ${brief(key)}`, add);
     if (!version) return false;
     this.#find.value = "";
     await this.#load(() => this.#pages.reveal(key));
-    // The user may have gone on to another cell meanwhile.
-    if ([focused, document.body].includes(document.activeElement)) this.#grid.focus(key);
-    toast(`Added in version ${version}`);
+    // The user may have gone on to another cell, or to the next new row.
+    const { activeElement } = document;
+    if ([focused, document.body].includes(activeElement) && !(activeElement instanceof HTMLTextAreaElement))
+      this.#grid.focus(key);
+    toast(await report(version));
     return true;
   }
 }

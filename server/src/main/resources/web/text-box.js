@@ -19,8 +19,14 @@ export function textBox(text, properties) {
   let selectedFrom = 0;
   /** @type {string[]} */
   let pasted = [];
-  view.addEventListener("paste", ({ clipboardData }) => {
-    pasted = breaksOf(clipboardData?.getData("text/plain") ?? "");
+  view.addEventListener("paste", (event) => {
+    const copied = event.clipboardData?.getData("text/plain") ?? "";
+    pasted = breaksOf(copied);
+    const staying = view.value.slice(0, view.selectionStart) + view.value.slice(view.selectionEnd);
+    if (pasted.length !== 1 || !copied.endsWith("\n") || staying.includes("\n")) return;
+    // A spreadsheet ends a copied cell with a line break. Only this way of inserting can be undone in the box.
+    event.preventDefault();
+    document.execCommand("insertText", false, copied.slice(0, -pasted[0].length));
   });
   view.addEventListener("beforeinput", () => {
     selectedFrom = view.selectionStart;

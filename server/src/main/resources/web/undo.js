@@ -48,6 +48,22 @@ export function undoDeletion(table, key, cells, version) {
 }
 
 /**
+ * The row follows the file again, and a file may have dropped it meanwhile.
+ * @param {Table} table
+ * @param {string} key
+ * @param {number} version of the undoing
+ */
+export async function undoneDeletionText(table, key, version) {
+  const found = await table.lookUp([key]).catch(() => null);
+  const undone = `The deletion was undone in version ${version}`;
+  if (!found || !table.description) return undone;
+  const [row] = found.rows;
+  return row && isOwnRow(table.description, key, row)
+    ? `Added in version ${version}`
+    : `${undone}, but the last file lacks this row`;
+}
+
+/**
  * Ends the row's edits, and saves those again that stay. A colleague's edit may share the version, so the row is read afresh.
  * @param {Table} table
  * @param {string} key

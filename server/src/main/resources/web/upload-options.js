@@ -111,11 +111,12 @@ export class UploadOptions {
     this.#showChosenFields();
   }
 
-  /** @param {number} version of which the file is an export */
-  proposeBase(version) {
+  /**
+   * It chooses nothing: a base ends the edits that the file contradicts, and a name doesn't show that the file has seen them.
+   * @param {number} version in the file's name
+   */
+  proposeVersion(version) {
     this.#base.value = this.#exported.value = String(version);
-    this.#fromBase.checked = true;
-    this.#showChosenFields();
   }
 
   proposeEdits() {

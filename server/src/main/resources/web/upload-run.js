@@ -24,20 +24,24 @@ addEventListener("pagehide", () => {
  * @typedef {(step: Step, detail: string, fraction?: number) => void} OnProgress
  */
 
+/** The table has moved on from the version that a file seems to be made from. */
+export class Overtaken extends Error {}
+
 /**
  * @param {import("./table.js").Table} table
  * @param {File} file
  * @param {Query} options
  * @param {OnProgress} onProgress
  * @param {AbortSignal} signal aborts the upload, unless it has committed by then
+ * @param {number} [newestBase] refuses the upload if the table is past this version, and unlike `base` ends no edit
  * @returns {Promise<UploadResult>}
  */
-export async function runUpload(table, file, options, onProgress, signal) {
+export async function runUpload(table, file, options, onProgress, signal, newestBase = Infinity) {
   const kind = await kindOf(file);
   if (kind === "workbook")
     throw new Error("This is a workbook or a zip archive. Save the sheet as CSV, and upload that.");
   if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
-  const path = await open(table, options);
+  const { path, base } = await open(table, options);
   const headers = {
     ...authorization(),
     ...idempotencyKey(),
@@ -45,6 +49,7 @@ export async function runUpload(table, file, options, onProgress, signal) {
     ...((kind === "gzip" || kind === "zstd") && { "Content-Encoding": kind }),
   };
   try {
+    if (base > newestBase) throw new Overtaken(`The table has changed since version ${newestBase}.`);
     await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal));
     signal.throwIfAborted();
     // Once it is committed, an upload ends without the page, but a preview is of use to nobody else.
@@ -63,10 +68,10 @@ export async function runUpload(table, file, options, onProgress, signal) {
  */
 async function open(table, options) {
   const headers = authorization();
-  const { upload } = await write("POST", `${table.path}/uploads`, { query: options });
+  const { upload, base } = await write("POST", `${table.path}/uploads`, { query: options });
   const path = `${table.path}/uploads/${upload}`;
   dependents.set(path, headers);
-  return path;
+  return { path, base };
 }
 
 /** @param {string} path */
@@ -83,7 +88,7 @@ function abort(path) {
  * @param {AbortSignal} signal
  */
 async function probe(table, file, options, signal) {
-  const path = await open(table, { ...options, dry_run: true });
+  const { path } = await open(table, { ...options, dry_run: true });
   try {
     await send(`${path}/parts/1`, authorization(), file.slice(0, PROBE_BYTES), () => {}, signal);
   } catch (error) {

@@ -5,7 +5,7 @@ import { button, element, fill, form } from "./dom.js";
 import { formatOf } from "./files.js";
 import { bytes } from "./format.js";
 import { guardAgainstLeaving } from "./leaving.js";
-import { isMostly, versionInName } from "./own-export.js";
+import { isMostly, mayEndEdits, versionInName } from "./own-export.js";
 import { undoUpload } from "./restore.js";
 import { UploadOptions } from "./upload-options.js";
 import { uploadProblem } from "./upload-problem.js";
@@ -19,7 +19,7 @@ import {
   shapeNote,
   summaryOf,
 } from "./upload-report.js";
-import { runUpload } from "./upload-run.js";
+import { Overtaken, runUpload } from "./upload-run.js";
 
 /** A preview sends the whole file, so above this size it waits to be asked for. */
 const PREVIEW_UNASKED_BYTES = 100e6;
@@ -80,6 +80,8 @@ class FileUpload {
   #stage = element("section", { className: "stack stage", tabIndex: -1, ariaLabel: "Upload" });
   #outdated = element("p", { className: "note warn", hidden: true });
   #previewedVersion = Infinity;
+  /** @type {number | undefined} However much of it was changed, an export must not undo unseen what came after it. */
+  #exportedVersion;
 
   /**
    * @param {Table} table
@@ -107,15 +109,52 @@ class FileUpload {
     const format = await formatOf(this.#file);
     this.#options.proposeFormat(format);
     const version = versionInName(this.#table, this.#file);
-    // However much of it was changed, an export must not undo unseen what came after it.
-    if (version) this.#options.proposeBase(version);
-    if (version && this.#file.size <= PREVIEW_UNASKED_BYTES) {
-      fill(this.#stage, element("p", "muted", `Comparing the file with version ${version}…`));
-      this.busy = this.#form.inert = true;
-      if (await isMostly(this.#table, this.#file, format, version)) this.#options.proposeEdits();
-      this.busy = this.#form.inert = false;
-    }
+    if (!version) return this.start();
+    this.#exportedVersion = version;
+    this.#options.proposeVersion(version);
+    if (this.#file.size > PREVIEW_UNASKED_BYTES) return this.start();
+    fill(this.#stage, element("p", "muted", `Comparing the file with version ${version}…`));
+    this.busy = this.#form.inert = true;
+    const isAlike = await isMostly(this.#table, this.#file, format, version);
+    const isInDoubt = isAlike && (await mayEndEdits(this.#table, this.#file, format, version));
+    this.busy = this.#form.inert = false;
+    if (isInDoubt) this.#askIfExport(version);
+    else if (isAlike) this.#startAsEdits();
+    else this.start();
+  }
+
+  /** @param {number} version */
+  #askIfExport(version) {
+    const text =
+      "It may differ from the table in cells that were edited by hand. If it was made from that export, those are your changes. Any other file would undo the edits.";
+    const answers = element(
+      "div",
+      "actions",
+      button("No, keep the edits", () => {
+        this.#options.set("base", "");
+        this.#options.set("on_clash", "edit");
+        this.start();
+      }),
+      button("Yes, save my changes as edits", () => this.#startAsEdits()),
+    );
+    const title = element("h2", {}, `Was this file made from this table's export of version ${version}?`);
+    fill(this.#stage, element("div", "note warn stack", title, element("p", {}, text), answers));
+  }
+
+  #startAsEdits() {
+    this.#options.proposeEdits();
     this.start();
+  }
+
+  /** @param {Overtaken} error */
+  #askIfOvertaking(error) {
+    const goOn = button("Upload without a base", () => {
+      this.#exportedVersion = undefined;
+      this.start();
+    });
+    const text = `${error.message} The file has the name of that version's export, and would undo what later uploads changed. To save only your own changes, choose “An export that was changed by hand”.`;
+    const content = [element("h2", {}, "The upload stopped"), element("p", {}, text), element("div", "actions", goOn)];
+    fill(this.#stage, element("div", { className: "note bad stack", role: "alert" }, ...content));
   }
 
   start() {
@@ -196,6 +235,7 @@ class FileUpload {
     const table = this.#table;
     const result = await this.#run(options);
     if (!result) return;
+    this.#exportedVersion = undefined;
     table.saw(result.version);
     table.refresh();
     this.#options.view.hidden = true;
@@ -257,9 +297,13 @@ class FileUpload {
     this.#stage.focus();
     this.busy = this.#form.inert = true;
     try {
-      return await guardAgainstLeaving(runUpload(this.#table, this.#file, options, steps.show, cancel.signal));
+      const newestBase = options.base ? undefined : this.#exportedVersion;
+      return await guardAgainstLeaving(
+        runUpload(this.#table, this.#file, options, steps.show, cancel.signal, newestBase),
+      );
     } catch (error) {
       if (error === cancel.signal.reason) this.#offer(element("p", "note", "Cancelled. The table is unchanged."));
+      else if (error instanceof Overtaken) this.#askIfOvertaking(error);
       else await this.#fail(error, options);
       return null;
     } finally {
@@ -273,6 +317,7 @@ class FileUpload {
    */
   async #fail(error, options) {
     const retryWith = (/** @type {string} */ option, /** @type {string} */ value) => {
+      if (option === "base") this.#exportedVersion = undefined;
       this.#options.set(option, value);
       this.start();
     };
