@@ -94,7 +94,9 @@ public final class Engine {
         compactor = new Compactor(node, writes, history);
         cleaner = new Cleaner(node, writes);
         tenantRemoval = new TenantRemoval(node, writes, tokens);
-        committer = node.members().with(Role.COMMIT).contains(node.id()) ? new Committer(node, history, budget) : null;
+        committer = node.members().with(Role.COMMIT).contains(node.id())
+                ? new Committer(node, history, budget, quotas)
+                : null;
         copies =
                 node.members().with(Role.SERVE).contains(node.id()) ? new Copies(node, disk, openFiles, rowSets) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);

@@ -8,6 +8,8 @@ import almanac.engine.TableName;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.history.History;
+import almanac.engine.quota.Allowances;
+import almanac.engine.quota.Quotas;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,10 +33,12 @@ public final class Committer {
     private final Map<TableName, Long> weights = new HashMap<>();
     private long writerBytes;
     private final Budget budget;
+    private final Allowances allowances;
 
     private final AtomicInteger compactionDebt = new AtomicInteger();
 
-    public Committer(Node node, History history, Budget budget) {
+    public Committer(Node node, History history, Budget budget, Quotas quotas) {
+        this.allowances = new Allowances(node, quotas);
         this.node = node;
         this.history = history;
         this.packs = new Packs(node);
@@ -43,6 +47,7 @@ public final class Committer {
 
     public void start() {
         packs.start();
+        allowances.start();
         node.calls().answerLater(Write.class, this::write);
     }
 
@@ -97,6 +102,7 @@ public final class Committer {
                                 node,
                                 packs,
                                 budget,
+                                allowances,
                                 history,
                                 table,
                                 new Merges(node, table, compactionDebt),

@@ -14,6 +14,8 @@ import almanac.engine.catalog.Versioned;
 import almanac.engine.history.History;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.PointerStore.SwapResult;
+import almanac.engine.quota.Allowances;
+import almanac.engine.quota.Growth;
 import almanac.engine.storage.Damage;
 import almanac.engine.task.Tasks;
 import almanac.format.Table;
@@ -21,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ final class TableWriter {
     private final Node node;
     private final Packs packs;
     private final Budget budget;
+    private final Allowances allowances;
     private final History history;
     private final TableName name;
     private final Deque<Waiting> queue = new ArrayDeque<>(2);
@@ -85,10 +89,18 @@ final class TableWriter {
             CompletableFuture<Long> generation) {}
 
     TableWriter(
-            Node node, Packs packs, Budget budget, History history, TableName name, Merges merges, Runnable afterTask) {
+            Node node,
+            Packs packs,
+            Budget budget,
+            Allowances allowances,
+            History history,
+            TableName name,
+            Merges merges,
+            Runnable afterTask) {
         this.node = node;
         this.packs = packs;
         this.budget = budget;
+        this.allowances = allowances;
         this.history = history;
         this.name = name;
         this.merges = merges;
@@ -261,11 +273,12 @@ final class TableWriter {
     private void commit(List<Waiting> batch) {
         List<Waiting> open = new ArrayList<>(batch);
         while (dropOverdue(open)) {
-            Draft draft = draftOn(load());
+            Committed before = load();
+            Draft draft = draftOn(before);
             try (Charge charge = budget.open(name.tenant())) {
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 boolean mayBeFollowed = open.getFirst().isEdit() && outcomes.size() == open.size();
-                if (!draft.hasChanges() || swap(merged(draft, open.getFirst()), mayBeFollowed)) {
+                if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), mayBeFollowed)) {
                     answer(open, outcomes);
                 }
             }
@@ -343,6 +356,13 @@ final class TableWriter {
             }
         }
         return draft;
+    }
+
+    private boolean swapWithinQuotas(Committed before, Draft draft, boolean mayBeFollowed) {
+        Map<Growth, Long> growth = Growth.of(draft.generation() != 0, before.table(), draft.table());
+        try (Allowances.Spending _ = allowances.spend(name, draft.generation(), growth, draft.transaction())) {
+            return swap(draft, mayBeFollowed);
+        }
     }
 
     /** Returns whether the draft is known to be committed. */

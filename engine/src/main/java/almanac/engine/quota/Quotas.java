@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Holds each tenant to its storage and its number of tables. Use is read off the current snapshots, so there is no counter
- * to drift; the price is that requests which run at once don't see each other. Tasks only.
+ * to drift. The checks here come early and don't see requests that run at once; {@link Allowances} has the last word. Tasks only.
  */
 public final class Quotas {
     private static final int READS_AT_ONCE = 16;
@@ -28,6 +29,10 @@ public final class Quotas {
     private static final long MAX_REUSE_MILLIS = 60_000;
     /** Between counts, a node lets a tenant make this part of the tables that it has left. */
     private static final int UNCOUNTED_PART = 100;
+    /** A tenant may have this many more {@link Growth#NAMES} than tables: one for each upload that it may have open. */
+    private static final int SPARE_NAMES = 1000;
+
+    private static final int MAX_NAMES = 10_000;
 
     /** The bytes of a tenant's current tables by name, those of their edits' history, and the sum of both. */
     public record Usage(Map<String, Long> tables, long historyBytes, long bytes) {}
@@ -83,7 +88,40 @@ public final class Quotas {
     }
 
     public AlmanacException noRoom(TableName table) {
-        return past(table.tenant(), Limit.STORAGE_BYTES, "Drop or shrink a table, or purge its history");
+        return noRoom(table.tenant(), Growth.BYTES);
+    }
+
+    AlmanacException noRoom(String tenant, Growth kind) {
+        return switch (kind) {
+            case TABLES -> past(tenant, Limit.TABLES, "Drop a table");
+            case BYTES -> past(tenant, Limit.STORAGE_BYTES, "Drop or shrink a table, or purge its history");
+            case NAMES ->
+                Budget.tooMany("Tenant " + tenant + " has written to " + mostNames(tenant)
+                        + " names that did not become tables, which is the limit while idempotency keys last."
+                        + " Check the table's name, or create the table first.");
+        };
+    }
+
+    /** What is left of a quota as the mirror has it now, with nothing reused. Below 0 if the tenant is past it. */
+    long left(String tenant, Growth kind) {
+        Stream<Versioned<Pointer>> names = node.catalog().stream(Pointer.FAMILY, tenant + "/", "");
+        return switch (kind) {
+            case TABLES -> limits.of(tenant, Limit.TABLES) - tablesOf(tenant).count();
+            case BYTES ->
+                limits.of(tenant, Limit.STORAGE_BYTES) - measure(names.toList()).bytes();
+            case NAMES ->
+                mostNames(tenant)
+                        - names.filter(name -> name.get().version() == 0).count();
+        };
+    }
+
+    /** All that {@link #left} depends on beside the tenant's use. */
+    List<Long> limitsOf(String tenant) {
+        return List.of(limits.of(tenant, Limit.TABLES), limits.of(tenant, Limit.STORAGE_BYTES));
+    }
+
+    private long mostNames(String tenant) {
+        return SPARE_NAMES + Math.min(MAX_NAMES - SPARE_NAMES, limits.of(tenant, Limit.TABLES));
     }
 
     /** Throws if the table would be a new one, and one too many. */
@@ -102,7 +140,7 @@ public final class Quotas {
         if (limit - count < UNCOUNTED_PART) {
             node.catalog().sync();
             if (!node.hasTable(table) && tablesOf(tenant).count() >= limits.of(tenant, Limit.TABLES)) {
-                throw past(tenant, Limit.TABLES, "Drop a table");
+                throw noRoom(tenant, Growth.TABLES);
             }
         } else if (count > FEW_TABLES) {
             uncounted.put(tenant, new Uncounted(limit, (limit - count) / UNCOUNTED_PART));

@@ -170,6 +170,7 @@ public final class Cleaner {
             }
         }
         troubles.attempt("close strays", strays::close);
+        troubles.attempt("release the holders of failed uploads", () -> strays.unplace(pointers));
         strays.forget(pointers.stream()
                 .filter(pointer -> marks.isVacant(pointer, horizon))
                 .toList());

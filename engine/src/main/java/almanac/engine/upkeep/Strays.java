@@ -12,6 +12,8 @@ import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Writes;
+import almanac.engine.port.PointerStore;
+import almanac.engine.quota.Room;
 import almanac.engine.task.Tasks;
 import almanac.engine.upload.Part;
 import almanac.engine.upload.Upload;
@@ -23,11 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Closes the claims and uploads that nobody is working on. That is safe at any time, so guessing wrong only costs work. */
 final class Strays {
     private static final long ASK_MILLIS = 2000;
     private static final int SWAPS_AT_ONCE = 32;
+    private static final int DELETIONS_PER_SWAP = 10_000;
 
     private final Node node;
     private final Writes writes;
@@ -70,7 +75,13 @@ final class Strays {
             }
         }
         silences = seen;
-        deletePartsOfEndedUploads();
+        deleteAll(catalog.stream(Part.FAMILY, "", "")
+                .filter(part -> !Upload.isRecorded(catalog, Part.uploadOf(part)))
+                .map(Versioned::unchanged));
+        long expiredBefore = Horizon.of(catalog).history().expiredBefore();
+        deleteAll(catalog.stream(Room.FAMILY, "", "")
+                .filter(room -> room.generation() < expiredBefore)
+                .map(Versioned::unchanged));
     }
 
     /**
@@ -79,9 +90,7 @@ final class Strays {
      */
     void forget(List<Versioned<Pointer>> vacant) {
         Catalog catalog = node.catalog();
-        Set<String> uploading = catalog.stream(UploadHead.FAMILY, "", "")
-                .map(upload -> upload.get().table().toString())
-                .collect(Collectors.toSet());
+        Set<String> uploading = uploading();
         Tasks.forEach(node.scheduler(), vacant.size(), SWAPS_AT_ONCE, index -> {
             Versioned<Pointer> pointer = vacant.get(index);
             if (uploading.contains(pointer.name())) {
@@ -100,6 +109,31 @@ final class Strays {
                         .delete(catalog.read(Placement.FAMILY, pointer.name()).unchanged()));
             }
         });
+    }
+
+    /** Takes the holders from names whose uploads all ended without making a table. Opening another swaps the pointer. */
+    void unplace(List<Versioned<Pointer>> pointers) {
+        Catalog catalog = node.catalog();
+        Set<String> uploading = uploading();
+        List<Versioned<Pointer>> idle = pointers.stream()
+                .filter(pointer -> pointer.get().version() == 0
+                        && !uploading.contains(pointer.name())
+                        && catalog.has(Placement.FAMILY.key(pointer.name())))
+                .toList();
+        Tasks.forEach(
+                node.scheduler(),
+                idle.size(),
+                SWAPS_AT_ONCE,
+                index -> catalog.swap(new Transaction()
+                        .require(idle.get(index).unchanged())
+                        .delete(catalog.read(Placement.FAMILY, idle.get(index).name())
+                                .unchanged())));
+    }
+
+    private Set<String> uploading() {
+        return node.catalog().stream(UploadHead.FAMILY, "", "")
+                .map(upload -> upload.get().table().toString())
+                .collect(Collectors.toSet());
     }
 
     private Pointer selfContained(Pointer dropped) {
@@ -139,14 +173,15 @@ final class Strays {
                         .allMatch(part -> part.generation() < idleBefore);
     }
 
-    private void deletePartsOfEndedUploads() {
-        Transaction transaction = new Transaction();
-        node.catalog().stream(Part.FAMILY, "", "")
-                .filter(part -> !Upload.isRecorded(node.catalog(), Part.uploadOf(part)))
-                .limit(10_000)
-                .forEach(part -> transaction.delete(part.unchanged()));
-        if (!transaction.isEmpty()) {
-            node.catalog().swap(transaction);
+    /** Records that nothing needs. After a conflict the rest wait for the next round. */
+    private void deleteAll(Stream<PointerStore.Condition> records) {
+        for (List<PointerStore.Condition> some :
+                records.gather(Gatherers.windowFixed(DELETIONS_PER_SWAP)).toList()) {
+            Transaction transaction = new Transaction();
+            some.forEach(transaction::delete);
+            if (!node.catalog().swap(transaction)) {
+                return;
+            }
         }
     }
 }

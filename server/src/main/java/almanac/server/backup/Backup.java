@@ -15,6 +15,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.StoreLists;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.quota.Room;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.StoredFiles;
@@ -66,6 +67,7 @@ public final class Backup {
             Claims.Claim.FAMILY,
             Upload.FAMILY,
             Part.FAMILY,
+            Room.FAMILY,
             Sweep.FAMILY,
             Horizon.FAMILY,
             Hold.FAMILY,

@@ -1,0 +1,122 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.commit.Edit;
+import almanac.engine.quota.Limit;
+import almanac.engine.quota.Quotas;
+import almanac.engine.quota.Room;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class HardQuotasTest {
+    @Test
+    void uploadsThatRunAtOnceStayWithinTheQuotaOfTables() {
+        Scene.small(scene -> {
+            scene.call(engine -> {
+                engine.tenants().create(TABLE.tenant());
+                engine.limits().change(TABLE.tenant(), new Caller("", "limit"), Map.of(Limit.TABLES, 1L), Set.of());
+                return true;
+            });
+
+            FairnessTest.all(
+                    4, name -> scene.start(scene.upload(new TableName(TABLE.tenant(), "t" + name), "", "id,a", "k,1")));
+            scene.outside.sleep(5000);
+
+            assertThat(scene.call(engine -> engine.quotas().usage(TABLE.tenant()))
+                            .tables())
+                    .hasSize(1);
+        });
+    }
+
+    @Test
+    void uploadsThatRunAtOnceStayWithinTheQuotaOfBytes() {
+        Scene.small(scene -> {
+            scene.send(scene.upload(TABLE, "", Scene.file(200, "1")));
+            long each = usage(scene).bytes();
+            limit(scene, Limit.STORAGE_BYTES, 4 * each + each / 2);
+
+            FairnessTest.all(12, name -> scene.start(scene.upload(named(name), "", Scene.file(200, "1"))));
+            scene.outside.sleep(5000);
+
+            assertThat(usage(scene).bytes()).isEqualTo(4 * each);
+        });
+    }
+
+    @Test
+    void tablesThatAreMadeAtOnceFillTheQuotaExactly() {
+        Scene.small(scene -> {
+            limit(scene, Limit.TABLES, 40);
+
+            FairnessTest.all(100, name -> scene.start(scene.upload(named(name), "", "id,a", "k,1")));
+            scene.outside.sleep(5000);
+
+            assertThat(usage(scene).tables()).hasSize(40);
+        });
+    }
+
+    @Test
+    void refusedUploadToANewNameLeavesOnlyItsOutcomeAndThatUntilItExpires() {
+        Scene.large(scene -> {
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> scene.send(scene.upload(TABLE, "", "id,a", "k,1", "k,2")));
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            Catalog catalog = scene.front.engine.node().catalog();
+
+            assertThat(Set.of(Placement.FAMILY.key(TABLE.toString()), Room.FAMILY.key(TABLE.tenant())))
+                    .noneMatch(catalog::has);
+
+            scene.passHours(26);
+            scene.outside.sleep(4 * Scene.SHORT_HISTORY_MILLIS);
+            assertThat(catalog.has(Pointer.FAMILY.key(TABLE.toString()))).isFalse();
+        });
+    }
+
+    @Test
+    void refusedWritesToNewNamesHaveALimitThatStopsNoRetryAndNoNewTable() {
+        Scene.small(scene -> {
+            limit(scene, Limit.TABLES, 1);
+            Ask first = scene.edit(named(0), Edit.Op.DELETE, "k");
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.send(first));
+            for (int from = 1; from < 1100; from += 100) {
+                int start = from;
+                FairnessTest.all(100, name -> scene.start(scene.edit(named(start + name), Edit.Op.DELETE, "k")));
+            }
+
+            scene.outside.sleep(500);
+            assertThat(scene.front.engine.node().catalog().list(Pointer.FAMILY, ""))
+                    .hasSize(1001);
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> scene.delete("k"));
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, () -> scene.send(first));
+            assertThat(scene.send(scene.upload(TABLE, "", "id,a", "k,1"))).isEqualTo(1);
+        });
+    }
+
+    private static TableName named(int number) {
+        return new TableName(TABLE.tenant(), "t" + number);
+    }
+
+    private static Quotas.Usage usage(Scene scene) {
+        return scene.call(engine -> {
+            engine.node().catalog().sync();
+            return engine.quotas().usage(TABLE.tenant());
+        });
+    }
+
+    private static void limit(Scene scene, Limit limit, long value) {
+        scene.call(engine -> {
+            engine.tenants().create(TABLE.tenant());
+            engine.limits().change(TABLE.tenant(), new Caller("", "limit"), Map.of(limit, value), Set.of());
+            return true;
+        });
+        scene.outside.sleep(500);
+    }
+}
