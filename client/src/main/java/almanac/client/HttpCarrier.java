@@ -25,6 +25,7 @@ final class HttpCarrier implements Carrier {
     private static final Routes.Target TARGET =
             new Routes.Target("", InetSocketAddress.createUnresolved("http", 0), false, true);
     private static final int MOST_BATCHES = 8;
+    private static final int MOST_ATTEMPTS = 5;
     private static final int BATCH_BYTES = 128 << 10;
 
     private final Lane lane;
@@ -38,6 +39,17 @@ final class HttpCarrier implements Carrier {
 
     private static final class Batch {
         final List<PendingLookup> lookups = new ArrayList<>();
+        final List<HttpNode> tried = new ArrayList<>();
+        /** Those that are open. */
+        final List<Future<?>> replies = new ArrayList<>();
+
+        final List<Future<?>> timers = new ArrayList<>();
+
+        void end() {
+            timers.forEach(timer -> timer.cancel(false));
+            replies.forEach(reply -> reply.cancel(true));
+            replies.clear();
+        }
     }
 
     HttpCarrier(Lane lane, EventLoop loop, Transport transport, LookupOptions options) {
@@ -97,26 +109,42 @@ final class HttpCarrier implements Carrier {
                 .toList();
         Call call =
                 Call.query("/v1/lookup", Map.of("lookups", items, "wait_ms", 0)).expecting("results");
-        HttpNode node = transport.choose(List.of());
-        CompletableFuture<HttpResponse<Response>> reply = transport.attempt(call, node);
         awaited.add(batch);
-        Future<?> late = loop.schedule(() -> late(batch, node), options.lateNanos(), TimeUnit.NANOSECONDS);
+        batch.timers.add(loop.schedule(() -> late(batch), options.lateNanos(), TimeUnit.NANOSECONDS));
+        attempt(batch, call);
+    }
+
+    /** A balancer may give any request to a frozen node, so a silent one is repeated, and stays open. */
+    private void attempt(Batch batch, Call call) {
+        HttpNode node = transport.choose(batch.tried);
+        CompletableFuture<HttpResponse<Response>> reply = transport.attempt(call, node);
+        batch.tried.add(node);
+        batch.replies.add(reply);
+        if (batch.tried.size() < MOST_ATTEMPTS) {
+            Runnable repeat = () -> {
+                if (awaited.contains(batch)) {
+                    node.suspect();
+                    attempt(batch, call);
+                }
+            };
+            batch.timers.add(loop.schedule(repeat, options.longWaitNanos(), TimeUnit.NANOSECONDS));
+        }
         Future<?> lost =
                 loop.schedule(() -> reply.cancel(true), options.deadline().toNanos(), TimeUnit.NANOSECONDS);
         reply.whenCompleteAsync(
                 (response, failure) -> {
-                    late.cancel(false);
                     lost.cancel(false);
-                    awaited.remove(batch);
-                    ended(batch, node, response == null ? null : response.body());
-                    flush();
+                    if (batch.replies.remove(reply)) {
+                        ended(batch, node, response == null ? null : response.body());
+                        flush();
+                    }
                 },
                 loop);
     }
 
     /** The node may be frozen, so the batch is sent again whole. If it is late again, one table may be holding it up, and each is asked for apart. The first answer wins. */
-    private void late(Batch batch, HttpNode node) {
-        node.suspect();
+    private void late(Batch batch) {
+        batch.tried.forEach(HttpNode::suspect);
         awaited.remove(batch);
         for (PendingLookup lookup : batch.lookups) {
             if (lookup.wasLate && lookup.company != lookup) {
@@ -129,8 +157,17 @@ final class HttpCarrier implements Carrier {
     }
 
     private void ended(Batch batch, HttpNode node, @Nullable Response response) {
-        if (response == null || (response.foreign() && response.isPassing())) {
+        boolean isUnanswered = response == null || (response.foreign() && response.isPassing());
+        if (isUnanswered) {
             node.suspect();
+        }
+        if (!batch.replies.isEmpty() && isUnanswered) {
+            // Another of its requests may yet succeed.
+            return;
+        }
+        awaited.remove(batch);
+        batch.end();
+        if (response == null || isUnanswered) {
             Problem none = Problem.noReply(
                     "Neither a serving node nor " + node.url() + " answers. Check that the cluster is up.");
             batch.lookups.forEach(lookup -> lane.failed(this, lookup, none));

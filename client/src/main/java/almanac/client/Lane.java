@@ -23,8 +23,6 @@ final class Lane {
     private static final int PAUSE_DOUBLINGS = 6;
     private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long RECONNECT_BESIDE_HTTP_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** With no link open for this many times the patience, lookups go over HTTP. One that old may be stuck. */
-    private static final int LONG_WAIT_FACTOR = 10;
     /** For how long a table leaves the client's zone when its copy there is short of a version, and when it is unwell. */
     private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -95,7 +93,7 @@ final class Lane {
             fail(lookup, lookup.overQuota);
         } else if (lookup.lastProblem != null
                 && !lookup.asked.isEmpty()
-                && ageNanos > longWaitNanos()
+                && ageNanos > options.longWaitNanos()
                 && !shares.letWait(lookup)) {
             fail(lookup, lookup.lastProblem);
         } else {
@@ -138,11 +136,7 @@ final class Lane {
         if (cutOffAtNanos == null) {
             cutOffAtNanos = System.nanoTime();
         }
-        return System.nanoTime() - cutOffAtNanos > longWaitNanos();
-    }
-
-    private long longWaitNanos() {
-        return Math.min(LONG_WAIT_FACTOR * options.patience().toNanos(), options.lateNanos());
+        return System.nanoTime() - cutOffAtNanos > options.longWaitNanos();
     }
 
     void linkOpened() {

@@ -51,6 +51,11 @@ public record LookupOptions(
         return new LookupOptions(deadline, patience, maxPendingKeys, threads, value);
     }
 
+    /** After this long with no link open, lookups go over HTTP, and a silent request there is repeated. One that old may be stuck. */
+    long longWaitNanos() {
+        return Math.min(10 * patience.toNanos(), lateNanos());
+    }
+
     /** The age at which a lookup is late, even if its copy is still answering others. */
     long lateNanos() {
         return deadline.toNanos() / 4;

@@ -3,7 +3,6 @@ package almanac.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.client.FakeHttpNode.Answer;
-import almanac.reference.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -46,7 +45,8 @@ class LateBatchTest extends FakeCluster {
         for (FakeCopy copy : copies) {
             copy.kill();
         }
-        lookups = almanac.openLookups(LookupOptions.DEFAULT.withThreads(1));
+        // With such patience, no batch is repeated before it is late.
+        lookups = almanac.openLookups(LookupOptions.DEFAULT.withThreads(1).withPatience(Duration.ofSeconds(1)));
         // On a busy machine, a round may reach its deadline before any retry.
         for (int round = 0; round < 10 && !retriedTogether.get(); round++) {
             String prefix = "acme/t" + round + "-";
@@ -60,7 +60,6 @@ class LateBatchTest extends FakeCluster {
     }
 
     @Test
-    @KnownBug("clients-6")
     void batchesAtAFrozenNodeKeepNoLookupFromBeingSent() throws IOException {
         for (FakeCopy copy : copies) {
             copy.kill();
