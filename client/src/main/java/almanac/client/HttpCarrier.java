@@ -40,15 +40,16 @@ final class HttpCarrier implements Carrier {
     private static final class Batch {
         final List<PendingLookup> lookups = new ArrayList<>();
         final List<HttpNode> tried = new ArrayList<>();
-        /** Those that are open. */
         final List<Future<?>> replies = new ArrayList<>();
 
         final List<Future<?>> timers = new ArrayList<>();
+        int open;
+        boolean hasEnded;
 
         void end() {
             timers.forEach(timer -> timer.cancel(false));
             replies.forEach(reply -> reply.cancel(true));
-            replies.clear();
+            hasEnded = true;
         }
     }
 
@@ -120,6 +121,7 @@ final class HttpCarrier implements Carrier {
         CompletableFuture<HttpResponse<Response>> reply = transport.attempt(call, node);
         batch.tried.add(node);
         batch.replies.add(reply);
+        batch.open++;
         if (batch.tried.size() < MOST_ATTEMPTS) {
             Runnable repeat = () -> {
                 if (awaited.contains(batch)) {
@@ -134,7 +136,8 @@ final class HttpCarrier implements Carrier {
         reply.whenCompleteAsync(
                 (response, failure) -> {
                     lost.cancel(false);
-                    if (batch.replies.remove(reply)) {
+                    if (!batch.hasEnded) {
+                        batch.open--;
                         ended(batch, node, response == null ? null : response.body());
                         flush();
                     }
@@ -161,7 +164,7 @@ final class HttpCarrier implements Carrier {
         if (isUnanswered) {
             node.suspect();
         }
-        if (!batch.replies.isEmpty() && isUnanswered) {
+        if (batch.open > 0 && isUnanswered) {
             // Another of its requests may yet succeed.
             return;
         }
