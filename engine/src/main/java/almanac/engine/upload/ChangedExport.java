@@ -52,6 +52,8 @@ public record ChangedExport(Schema schema, HandEdits edits, long rows, long byte
                 preview);
         upload.checkRows(export.baseRows(), file.file());
         gathered.checkLimits(preview);
+        // The edits keep all of the table's files, and this node may still have what the store has lost.
+        node.damage().requireSound(upload.table(), node.table(upload.table()).files());
         return export;
     }
 

@@ -32,6 +32,28 @@ class HandEditsTest {
     }
 
     @Test
+    void editsOverALostFileAreRefusedThoughTheBuilderHasIt() {
+        Scene.aged(scene -> {
+            String[] lines = file(1000, "x".repeat(40));
+            scene.replace("", lines);
+            // The builder keeps a file that it has compared another with.
+            lines[2] += "later";
+            scene.replace("", lines);
+            scene.outside.sleep(200);
+            scene.auditor.stop();
+            scene.cluster.objects.lose(scene.call(engine -> engine.node().table(Scene.TABLE))
+                    .base()
+                    .file()
+                    .rowSet()
+                    .files()
+                    .getFirst());
+            lines[1] += "changed";
+
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> scene.replace("mode=edits&base=2", lines));
+        });
+    }
+
+    @Test
     void conflictNamesTheRowAndBothValuesAndWritesNothing() {
         Scene.nightly(scene -> {
             String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
