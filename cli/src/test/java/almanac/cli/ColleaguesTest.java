@@ -49,6 +49,17 @@ class ColleaguesTest {
     }
 
     @Test
+    void clearEndsNoClashThatAnUploadMadeWhileItRan() throws Exception {
+        Table table = withTwoClashes("acme/unseen");
+        table.patch("c", Map.of("price", "edited"));
+
+        Installation.Result result = tryClear(table, "--clashes", () -> table.merge(Csv.of("sku,price\nc,30\n")));
+
+        assertThat(rows(table)).containsExactly("a,edited", "b,edited", "c,edited");
+        assertThat(result.expect(Exit.CONFLICT).err()).contains("edits acme/unseen --clashes");
+    }
+
+    @Test
     void enterSavesAFileAsEditsOnlyIfThisUserExportedItFromTheTable() throws Exception {
         Table table = cluster.client().table("acme/asked");
         table.replace(Csv.of(PRICES));
@@ -87,13 +98,16 @@ class ColleaguesTest {
         return table;
     }
 
-    /** Has something happen between the command's listing and its commit. */
     private String clear(Table table, String flag, Runnable meanwhile) throws Exception {
+        return tryClear(table, flag, meanwhile).expect(Exit.OK).out();
+    }
+
+    /** Has something happen between the command's listing and its commit. */
+    private Installation.Result tryClear(Table table, String flag, Runnable meanwhile) throws Exception {
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
             valve.beforeTheNextBatch(meanwhile);
-            return almanac.ok("clear " + table.name() + " " + flag + " --token-file data/admin.token --url "
-                            + valve.url())
-                    .out();
+            return almanac.run("clear " + table.name() + " " + flag + " --token-file data/admin.token --url "
+                            + valve.url());
         }
     }
 

@@ -35,8 +35,13 @@ final class Clearing {
         this.beganAt = table.info().version();
     }
 
-    /** An upload meanwhile may end clashes, so the rows are then listed again. */
-    void run() {
+    /** Stops with {@code conflict} at an upload, which may make clashes that the user has never seen. */
+    void runUntilAnUpload() {
+        clearListing(beganAt);
+    }
+
+    /** After an upload, the rows are listed again. */
+    void runAcrossUploads() {
         int inVain = 0;
         for (long listedAt = beganAt; ; listedAt = table.info().version()) {
             long before = cleared;

@@ -98,16 +98,23 @@ public final class HeldEditCommands {
                 throw new Failure(
                         Exit.USAGE, "--all and --clashes may take several commits, and so no --idempotency-key");
             }
-            return clear(new Clearing(table, all ? table::heldEdits : table::clashes));
+            return clear(table);
         }
 
-        private Exit clear(Clearing clearing) {
+        private Exit clear(Table table) {
+            Clearing clearing = new Clearing(table, all ? table::heldEdits : table::clashes);
             try {
-                clearing.run();
+                if (all) {
+                    clearing.runAcrossUploads();
+                } else {
+                    clearing.runUntilAnUpload();
+                }
             } catch (AlmanacClientException failure) {
                 long cleared = clearing.cleared;
                 String message = failure.problem().message() + "\nAt least " + count(cleared, "row")
-                        + " had been cleared. Run the command again for the rest.";
+                        + " had been cleared. "
+                        + (all ? "Run" : "Look at `almanac edits " + table.name() + " --clashes`, and run")
+                        + " the command again for the rest.";
                 throw new Failure(
                         cleared > 0 ? Exit.OUTCOME_UNKNOWN : Exit.of(failure),
                         Failure.errorOf(failure)
