@@ -18,6 +18,8 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import java.util.function.Consumer;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import tools.jackson.core.JacksonException;
 
 /** A bucket's mark is one object under the cluster's prefix, which only conditional writes replace. */
@@ -33,6 +35,7 @@ final class BucketMark implements StoreMarks {
     private final String bucket;
     private final String key;
     private final String holder;
+    private volatile boolean wasHeld;
 
     BucketMark(S3ObjectStore store, S3Settings settings) {
         this.store = store;
@@ -59,6 +62,20 @@ final class BucketMark implements StoreMarks {
         return move(point, false);
     }
 
+    /**
+     * A server that comes back without its volume takes any put, so a put counts only if the mark is beside it. A caller
+     * that never had the mark, such as a recovery, isn't held to that.
+     */
+    void requireStillThere(S3Client client, Consumer<AwsRequestOverrideConfiguration.Builder> limit) {
+        try {
+            if (wasHeld) {
+                client.headObject(head -> head.bucket(bucket).key(key).overrideConfiguration(limit));
+            }
+        } catch (NoSuchKeyException _) {
+            throw ErrorCode.UNAVAILABLE.because(Refusal.ofLostMark(holder).getMessage() + ".");
+        }
+    }
+
     private CompletableFuture<?> move(Point point, boolean mayAdopt) {
         return store.call(NAME, client -> {
             for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -69,6 +86,7 @@ final class BucketMark implements StoreMarks {
                 if (point.supersedes(held == null ? null : held.point())) {
                     put(client, point, held);
                 } else if (point.sharesEra(requireNonNull(held).point())) {
+                    wasHeld = true;
                     return true;
                 } else {
                     throw Refusal.of(point, holder, held.point());

@@ -91,11 +91,10 @@ public final class S3ObjectStore implements ClosableObjectStore {
         // Not fromBytes, which copies the array.
         RequestBody body = RequestBody.fromContentProvider(
                 () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
-        return run(
-                lane,
-                name,
-                client -> client.putObject(
-                        put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body));
+        return run(lane, name, client -> {
+            client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body);
+            mark.requireStillThere(client, limit(lane));
+        });
     }
 
     @Override

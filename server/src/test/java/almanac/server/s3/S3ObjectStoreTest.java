@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import almanac.engine.AlmanacException;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** The contract, against SeaweedFS on loopback. Outside CI it is skipped unless {@code weed} is on the PATH. */
@@ -133,6 +134,26 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             one.mark().renew(first.at(120)).join();
             assertThatThrownBy(beside.mark().renew(first)::join).hasMessageContaining("mark is gone");
             assertThat(beside.mark().read().join().getFirst().seen()).isNull();
+        }
+    }
+
+    @Test
+    void putIsNotConfirmedByABucketThatHasLostItsMark() {
+        Point point = new History().begin(100);
+        try (S3ObjectStore emptied = under("emptied");
+                S3Client client = S3Settings.of(bucket, KEYS).client(1, Duration.ofSeconds(30))) {
+            Runnable put = () ->
+                    emptied.put("pack/a", new byte[1], ObjectStore.Lane.PROMPT).join();
+            emptied.mark().advance(point).join();
+            put.run();
+
+            client.deleteObject(request -> request.bucket("almanac").key("emptied/" + BucketMark.NAME));
+            assertThatThrownBy(put::run)
+                    .hasCauseInstanceOf(AlmanacException.class)
+                    .hasMessageContaining("mark is gone");
+
+            emptied.mark().advance(point).join();
+            put.run();
         }
     }
 
