@@ -15,11 +15,30 @@ import java.util.function.Supplier;
  * something older than an earlier one did is run again, after that one. It belongs to the connection's event loop.
  */
 final class OpenReads {
-    /** In place of a version, for a table that wasn't found. It can't be told whether rows are from before or after that. */
-    private static final long ABSENT = Long.MAX_VALUE;
+    /**
+     * What a table's reads so far have found.
+     *
+     * @param version the newest, or 0
+     * @param endsAbsent whether the last found no table. It can't be told whether rows are from before or after that
+     */
+    private record Found(long version, boolean endsAbsent) {
+        static final Found NOTHING = new Found(0, false);
 
-    /** Each completes with the newest version found, once the table's reads so far have all ended. */
-    private final Map<TableName, CompletableFuture<Long>> newest = new HashMap<>(0);
+        boolean mayBeAfter(Part part) {
+            return part.answer != null
+                    ? endsAbsent || part.answer.version() < version
+                    : isAbsent(part) && version > 0 && !endsAbsent;
+        }
+
+        Found and(Part part) {
+            return part.answer != null
+                    ? new Found(Math.max(version, part.answer.version()), false)
+                    : new Found(version, endsAbsent || isAbsent(part));
+        }
+    }
+
+    /** Each completes once the table's reads so far have all ended. */
+    private final Map<TableName, CompletableFuture<Found>> newest = new HashMap<>(0);
 
     boolean isEmpty() {
         return newest.isEmpty();
@@ -39,25 +58,14 @@ final class OpenReads {
     /** Completes once the part has its last word. {@code first} and {@code again} settle it, and never fail. */
     CompletableFuture<?> add(
             TableName table, Part part, CompletableFuture<?> first, Supplier<CompletableFuture<?>> again) {
-        CompletableFuture<Long> ended = newest.getOrDefault(table, completedFuture(0L))
+        CompletableFuture<Found> ended = newest.getOrDefault(table, completedFuture(Found.NOTHING))
                 .thenCombine(first, (before, _) -> before)
                 .thenCompose(before -> {
-                    CompletableFuture<?> last = mayGoBack(part, before) ? again.get() : first;
-                    return last.thenApply(_ -> newestOf(part, before));
+                    CompletableFuture<?> last = before.mayBeAfter(part) ? again.get() : first;
+                    return last.thenApply(_ -> before.and(part));
                 });
         newest.put(table, ended);
         return ended;
-    }
-
-    private static boolean mayGoBack(Part part, long before) {
-        return part.answer != null ? part.answer.version() < before : isAbsent(part) && before > 0 && before != ABSENT;
-    }
-
-    private static long newestOf(Part part, long before) {
-        if (part.answer == null) {
-            return isAbsent(part) ? ABSENT : before;
-        }
-        return Math.max(part.answer.version(), before == ABSENT ? 0 : before);
     }
 
     private static boolean isAbsent(Part part) {

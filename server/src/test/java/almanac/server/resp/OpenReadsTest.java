@@ -1,0 +1,57 @@
+package almanac.server.resp;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.serve.Answer;
+import almanac.format.KeyKind;
+import almanac.format.Rows;
+import almanac.format.Schema;
+import almanac.server.resp.Reads.Part;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OpenReadsTest {
+    private static final TableName TABLE = TableName.parse("acme/prices");
+    private static final Schema SCHEMA = Schema.of(List.of("id"), List.of("id"), KeyKind.Match.EXACT);
+    private static final long ABSENT = 0;
+
+    private final OpenReads open = new OpenReads();
+
+    @Test
+    void missingTableAndACopyThatLagsDontHideWhatAnotherCopyHasAnswered() {
+        assertThat(read(10, 10)).isEqualTo(10);
+        assertThat(read(ABSENT, ABSENT)).isEqualTo(ABSENT);
+        assertThat(read(8, 8)).isEqualTo(8);
+
+        assertThat(read(9, 12)).isEqualTo(12);
+    }
+
+    @Test
+    void readIsRepeatedOnlyIfItMayBeOlder() {
+        assertThat(read(10, 99)).isEqualTo(10);
+        assertThat(read(10, 99)).isEqualTo(10);
+        assertThat(read(9, 11)).isEqualTo(11);
+        assertThat(read(ABSENT, 12)).isEqualTo(12);
+        assertThat(read(ABSENT, ABSENT)).isEqualTo(ABSENT);
+        assertThat(read(ABSENT, 99)).isEqualTo(ABSENT);
+        assertThat(read(12, 14)).isEqualTo(14);
+    }
+
+    /** The version in the reply to a read that finds the first, and the second if it is run again. */
+    private long read(long first, long again) {
+        Part part = new Reads(1, 1).partFor(new AskedTable(new byte[0], TABLE, new Tally()), 0);
+        open.add(TABLE, part, settle(part, first), () -> settle(part, again)).join();
+        return part.answer == null ? ABSENT : part.answer.version();
+    }
+
+    private static CompletableFuture<?> settle(Part part, long version) {
+        Rows none = new Rows(new byte[0], new long[0]);
+        part.answer = version == ABSENT ? null : new Answer(version, false, "any", SCHEMA, none);
+        part.problem = version == ABSENT ? ErrorCode.TABLE_NOT_FOUND.because("None.").problem() : null;
+        return completedFuture(part);
+    }
+}
