@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.joining;
 import tools.jackson.databind.JsonNode;
 
 /** Files that don't replace the table: merges, and exports that are saved as edits. */
@@ -24,6 +27,27 @@ class MergesTest extends ApiContract {
         assertThat(keyed.post(table + "/merge?delete_column=gone&expect_rows=3", CHANGES)
                         .ok())
                 .isEqualTo(reply);
+    }
+
+    @Test
+    void deleteColumnIsNotCountedAmongATablesColumns() {
+        List<String> names = IntStream.range(0, 500).mapToObj(n -> "c" + n).toList();
+        String header = String.join(",", names);
+        String cells = ",".repeat(499);
+        http.post(table + "/replace", header + "\na" + cells + "\nb" + cells + "\nc" + cells + "\n")
+                .ok();
+        String merge = table + "/merge?delete_column=gone";
+        String fields = names.stream().skip(1).map(name -> ",\"" + name + "\":null").collect(joining());
+
+        assertHas(http.post(merge, header + ",gone\na" + cells + ",1\n").ok(), "{'removed':1}");
+        assertHas(
+                http.post(merge + "&format=jsonl", "{\"c0\":\"b\"" + fields + ",\"gone\":true}\n")
+                        .ok(),
+                "{'removed':1}");
+
+        http.post(table + "2/merge?delete_column=gone", header + ",more,gone\na" + cells + ",,\n")
+                .fails(400, "invalid_csv");
+        http.post(table + "2/merge", header + ",more\na" + cells + ",\n").fails(400, "invalid_csv");
     }
 
     @Test

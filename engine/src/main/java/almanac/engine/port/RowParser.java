@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import almanac.engine.Limits;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +18,23 @@ public interface RowParser {
      * How to read a file. A null leaves the choice to the file itself.
      *
      * @param needsRows whether the upload is refused if this file has no rows, so that the reader may say why it has none
+     * @param marksDeletions whether one of its columns only marks rows, and won't be the table's. Stored fingerprints of
+     *     dialects leave it out
      */
-    record Dialect(Encoding encoding, @Nullable String delimiter, CsvLayout layout, boolean needsRows) {}
+    record Dialect(
+            Encoding encoding,
+            @Nullable String delimiter,
+            CsvLayout layout,
+            boolean needsRows,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean marksDeletions) {
+        public Dialect(Encoding encoding, @Nullable String delimiter, CsvLayout layout, boolean needsRows) {
+            this(encoding, delimiter, layout, needsRows, false);
+        }
+
+        public int mostColumns() {
+            return Limits.COLUMNS + (marksDeletions ? 1 : 0);
+        }
+    }
 
     /** A file whose header has been read. Call one of {@code read} and {@code skip}, or neither, and then close it. */
     interface Source extends AutoCloseable {

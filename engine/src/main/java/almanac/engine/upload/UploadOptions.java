@@ -111,6 +111,7 @@ public record UploadOptions(
                         format == null ? sent.format() : format),
                 delimiter,
                 layout == null ? CsvLayout.UNSTATED : layout,
-                needsRows);
+                needsRows,
+                ruleOptions().deleteColumn() != null);
     }
 }

@@ -18,7 +18,7 @@ public final class ColumnNames {
 
     private ColumnNames() {}
 
-    static List<String> of(TopRow header, List<Cell> cells) {
+    static List<String> of(TopRow header, List<Cell> cells, int most) {
         List<String> names =
                 new ArrayList<>(cells.stream().map(cell -> cell.text().strip()).toList());
         while (names.size() > 1 && names.getLast().isEmpty()) {
@@ -27,12 +27,12 @@ public final class ColumnNames {
         if (cells.size() > TopRow.CELLS) {
             throw header.fault(TOO_MANY);
         }
-        return checked(names, header::fault);
+        return checked(names, most, header::fault);
     }
 
     /** The names have no spaces around them. */
-    public static List<String> checked(List<String> names, Function<String, CsvFault> fault) {
-        if (names.size() > Limits.COLUMNS) {
+    public static List<String> checked(List<String> names, int most, Function<String, CsvFault> fault) {
+        if (names.size() > most) {
             throw fault.apply(TOO_MANY);
         }
         Set<String> seen = new HashSet<>();
@@ -52,14 +52,14 @@ public final class ColumnNames {
         return List.copyOf(names);
     }
 
-    public static List<String> ofOption(String columns) {
+    public static List<String> ofOption(String columns, int most) {
         Slice text = Slice.of(columns.getBytes(UTF_8));
         try {
             TopRow row = TopRow.read(text, 1, ",", true);
             if (row == null || row.text().length() < text.length()) {
                 throw new CsvFault(0, "it is not one line. Give names between commas, as in columns=ip,reason.");
             }
-            return of(row, row.checkedCells((byte) ','));
+            return of(row, row.checkedCells((byte) ','), most);
         } catch (CsvFault fault) {
             throw ErrorCode.INVALID_REQUEST.because("The option columns= can't be a header: " + fault.getMessage());
         }

@@ -39,7 +39,7 @@ public final class HeaderSearch {
         this.dialect = dialect;
         layout = dialect.layout();
         syntax = Syntax.of(layout);
-        givenNames = layout.columns() == null ? null : ColumnNames.ofOption(layout.columns());
+        givenNames = layout.columns() == null ? null : ColumnNames.ofOption(layout.columns(), dialect.mostColumns());
         possible = Separators.allowedBy(dialect.delimiter());
     }
 
@@ -138,7 +138,7 @@ public final class HeaderSearch {
         if (!separatorKnown) {
             sample.refuseQuotedRows();
         }
-        List<String> names = ColumnNames.of(row, cells);
+        List<String> names = ColumnNames.of(row, cells, dialect.mostColumns());
         ReportLines report = new ReportLines(row, names, underline, layout.skipReportLines());
         rowsStart = body.text().from();
         return new Header(names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample));

@@ -29,7 +29,8 @@ public final class CsvRequest {
                 new Encoding(compression, options.get("charset")),
                 options.get("delimiter"),
                 requireNonNullElse(layout, CsvLayout.UNSTATED),
-                false);
+                false,
+                options.containsKey("delete_column"));
     }
 
     /** A form's boundary lines would otherwise be read as the file's header and rows. */

@@ -109,7 +109,8 @@ public record Footer(List<Column> columns, List<Group> groups) {
         if (fields.isEmpty() || schema.getFirst().getNum_children() != fields.size()) {
             throw FileRange.damaged("its columns don't add up");
         }
-        return fields.stream().limit(Limits.COLUMNS + 1).map(Column::of).toList();
+        // One more than a file may have with its delete column, so that it is refused.
+        return fields.stream().limit(Limits.COLUMNS + 2).map(Column::of).toList();
     }
 
     private static Chunk chunkOf(ColumnChunk chunk, long rows, long footerStart) {

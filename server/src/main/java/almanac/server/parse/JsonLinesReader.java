@@ -22,15 +22,17 @@ final class JsonLinesReader implements ThreadedSource.Reader {
     private static final int LINE_BYTES = 8 * Limits.ROW_BYTES;
 
     private final ThreadedSource source;
+    private final int mostColumns;
     private final @Nullable List<String> givenNames;
     private final List<Slice> wholeLines = new ArrayList<>();
     private final List<Slice> lastLine = new ArrayList<>();
     private int wholeBytes;
     private int lastBytes;
 
-    JsonLinesReader(ThreadedSource source, @Nullable String columns) {
+    JsonLinesReader(ThreadedSource source, @Nullable String columns, int mostColumns) {
+        this.mostColumns = mostColumns;
         this.source = source;
-        this.givenNames = columns == null ? null : ColumnNames.ofOption(columns);
+        this.givenNames = columns == null ? null : ColumnNames.ofOption(columns, mostColumns);
     }
 
     @Override
@@ -45,13 +47,13 @@ final class JsonLinesReader implements ThreadedSource.Reader {
         while (end < top.length && top[end - 1] != '\n') {
             end++;
         }
-        List<String> names = JsonRows.fieldsOf(top, end);
+        List<String> names = JsonRows.fieldsOf(top, end, mostColumns);
         if (names.isEmpty()) {
             checkLastLine();
             throw ErrorCode.EMPTY_UPLOAD.because(
                     "The file has no row with a field, and so no columns. If it is meant to be empty, name them with columns=.");
         }
-        return ColumnNames.checked(names, message -> new CsvFault(0, message));
+        return ColumnNames.checked(names, mostColumns, message -> new CsvFault(0, message));
     }
 
     @Override

@@ -57,15 +57,15 @@ final class JsonRows implements RowSource {
         namedIn = new int[names.size()];
     }
 
-    /** The fields of all these lines in the order of their first use, or just over the most that a table can have. */
-    static List<String> fieldsOf(byte[] text, int length) {
+    /** The fields of all these lines in the order of their first use, or one more than {@code most} of them. */
+    static List<String> fieldsOf(byte[] text, int length, int most) {
         Map<String, String> fields = new LinkedHashMap<>();
         int linesBefore = 0;
         try (JsonParser json = parserOf(text, length)) {
             try {
-                while (fields.size() <= Limits.COLUMNS && json.nextToken() != null) {
+                while (fields.size() <= most && json.nextToken() != null) {
                     linesBefore = startOfRow(json);
-                    for (String name; fields.size() <= Limits.COLUMNS && (name = json.nextName()) != null; ) {
+                    for (String name; fields.size() <= most && (name = json.nextName()) != null; ) {
                         fields.putIfAbsent(Schema.fold(name), name.strip());
                         json.nextToken();
                         json.skipChildren();

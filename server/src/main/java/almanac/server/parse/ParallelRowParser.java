@@ -34,8 +34,8 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
             ThreadedSource source = new ThreadedSource(body, dialect, part, lanes, memory);
             return source.readHeader(
                     dialect.encoding().format() == FileFormat.PARQUET
-                            ? new ParquetReader(source, spools, pages, quotaBytes)
-                            : new JsonLinesReader(source, dialect.layout().columns()));
+                            ? new ParquetReader(source, spools, pages, quotaBytes, dialect.mostColumns())
+                            : new JsonLinesReader(source, dialect.layout().columns(), dialect.mostColumns()));
         } catch (AlmanacException e) {
             return CompletableFuture.failedFuture(e);
         }

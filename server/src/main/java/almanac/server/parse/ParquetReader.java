@@ -37,10 +37,12 @@ final class ParquetReader implements ThreadedSource.Reader {
     private final Spools spools;
     private final PageMemory pages;
     private final long quotaBytes;
+    private final int mostColumns;
     private @Nullable FileChannel file;
     private @Nullable Footer footer;
 
-    ParquetReader(ThreadedSource source, Spools spools, PageMemory pages, long quotaBytes) {
+    ParquetReader(ThreadedSource source, Spools spools, PageMemory pages, long quotaBytes, int mostColumns) {
+        this.mostColumns = mostColumns;
         this.quotaBytes = quotaBytes;
         this.source = source;
         this.spools = spools;
@@ -67,7 +69,7 @@ final class ParquetReader implements ThreadedSource.Reader {
         pages.take(bytes, source::checkOpen);
         try {
             footer = Footer.read(spool);
-            return ColumnNames.checked(footer.names(), CsvFault::ofFile);
+            return ColumnNames.checked(footer.names(), mostColumns, CsvFault::ofFile);
         } finally {
             pages.giveBack(bytes);
         }
