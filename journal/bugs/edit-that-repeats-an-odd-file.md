@@ -5,7 +5,7 @@ State: open
 
 ## Who found it
 
-A model, while it fixed [the like case of a second save](odd-file-and-a-second-save.md). It was shown in the simulation, and not on a cluster.
+A model, while it fixed [the like case of a second save](odd-file-and-a-second-save.md). Another model then showed it on a cluster, and tried again to fix it.
 
 ## How it showed
 
@@ -17,8 +17,18 @@ The table knows only its last file. To it, these steps are those of an edit that
 
 ## Fix
 
-None. Never settling such a place on a new value was tried. It fails the worked history "a put ends a deletion that would never settle", which has the same last four steps and must end with the file's value.
-Telling the two apart needs the values that earlier files had at places that nobody held, which no table keeps.
+None is possible within the rule, which itself asks for this result. The second odd file has what the edit wrote, so it agrees. What was there before that agreement is 9.99. The usual file has
+"neither that nor what was there before the agreement", so the edit settles. The same five requests come from a source that really went from 12.00 to 9.99 and back, where that result is wanted.
+The rule's guarantee, "file F, edits, any file X, then F again", is for edits that come before X, and holds.
+
+Three ways round it were looked at:
+
+- Never settling such a place on a new value. It fails the worked history "a put ends a deletion that would never settle", which has the same last four steps and must end with the file's value.
+- Settling it only after `settle_hours`. Put into the reference model, it fails the same history at the same step, since no time passes there.
+- Reading "what was there before" as the last other value that any file had. This was not built. It needs a second value for every cell and dropped row that nobody holds, kept for good and through purges.
+  It also changes the rule: a cell that went from 12.00 to 9.99 a year ago, and was put with its row, would clash with 12.00 where it must settle.
+
+docs/promises.md said that one odd file never costs an edit. It now says so only of edits that were saved before that file came, and describes this case.
 
 ## Cost
 

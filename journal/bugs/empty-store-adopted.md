@@ -19,7 +19,7 @@ Only a node that had followed no map checked an unmarked store. Every running no
 
 A running node only renews a mark that is there, and stops if the bucket or the store nodes have none. Every first mark follows the check, also in a new era. An unmarked store node takes no put or deletion from a node that names an era. One marked store node still lets emptied ones heal, so the store counts as unmarked only once all have been asked.
 
-Two cases remain, both read in the code and not run. A bucket can't turn a put away, so one that is emptied takes puts until the next check, at most about 5 s later. And where three or more store nodes are empty beside a marked one, they count as lost disks.
+Two cases remained: [an emptied bucket](emptied-bucket-takes-puts.md), which is fixed, and [three empty nodes beside a marked one](three-empty-stores.md).
 
 ## Cost
 

@@ -106,8 +106,8 @@ class ColleaguesTest {
     private Installation.Result tryClear(Table table, String flag, Runnable meanwhile) throws Exception {
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
             valve.beforeTheNextBatch(meanwhile);
-            return almanac.run("clear " + table.name() + " " + flag + " --token-file data/admin.token --url "
-                            + valve.url());
+            return almanac.run(
+                    "clear " + table.name() + " " + flag + " --token-file data/admin.token --url " + valve.url());
         }
     }
 

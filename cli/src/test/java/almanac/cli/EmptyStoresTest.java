@@ -10,16 +10,18 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.engine.Role;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,13 +32,13 @@ class EmptyStoresTest {
 
     private LocalCluster cluster;
 
-    @BeforeEach
-    void start() throws Exception {
+    private void start(int stores) throws Exception {
         ClusterFiles.Member store = new ClusterFiles.Member("127.0.0.1", List.of(Role.STORE));
         ClusterFiles.Member rest =
                 new ClusterFiles.Member("127.0.0.1", List.of(Role.POINTER, Role.COMMIT, Role.BUILD, Role.SERVE));
-        ClusterConfig config = ClusterFiles.create(
-                home.resolve("cluster"), List.of(rest, store, store, store), Ports.findFree(), Map.of());
+        List<ClusterFiles.Member> members = Stream.concat(Stream.of(rest), Collections.nCopies(stores, store).stream())
+                .toList();
+        ClusterConfig config = ClusterFiles.create(home.resolve("cluster"), members, Ports.findFree(), Map.of());
         PointerService.format(config, config.nodes().getFirst());
         cluster = LocalCluster.open(config.folder());
         cluster.up();
@@ -49,6 +51,7 @@ class EmptyStoresTest {
 
     @Test
     void emptyStoreIsRefusedUntilARealDiskIsBackAndTheOthersThenHeal() throws Exception {
+        start(3);
         ClusterConfig config = cluster.config();
         Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
         admin.createTenant("acme");
@@ -73,6 +76,22 @@ class EmptyStoresTest {
         cluster.launch(real.id());
         assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
         assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    @KnownBug("three-empty-stores")
+    void storeIsRefusedWhileAsManyNodesAreEmptyAsAnObjectHasReplicas() throws Exception {
+        start(4);
+        ClusterConfig config = cluster.config();
+        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+        admin.createTenant("acme");
+        admin.table("acme/prices").replace(Csv.of("sku,price\na,1\n"));
+
+        for (NodeConfig store : config.with(Role.STORE).subList(0, 3)) {
+            takeDisk(store, store.id());
+        }
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
     }
 
     private void takeDisk(NodeConfig store, String to) throws IOException, InterruptedException {

@@ -1,12 +1,12 @@
 package almanac.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.stream.IntStream;
-import static java.util.stream.Collectors.joining;
+import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** Files that don't replace the table: merges, and exports that are saved as edits. */
@@ -37,7 +37,8 @@ class MergesTest extends ApiContract {
         http.post(table + "/replace", header + "\na" + cells + "\nb" + cells + "\nc" + cells + "\n")
                 .ok();
         String merge = table + "/merge?delete_column=gone";
-        String fields = names.stream().skip(1).map(name -> ",\"" + name + "\":null").collect(joining());
+        String fields =
+                names.stream().skip(1).map(name -> ",\"" + name + "\":null").collect(joining());
 
         assertHas(http.post(merge, header + ",gone\na" + cells + ",1\n").ok(), "{'removed':1}");
         assertHas(

@@ -1,12 +1,12 @@
 package almanac.engine.port;
 
+import almanac.engine.Limits;
 import almanac.format.Schema;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import almanac.engine.Limits;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -51,7 +51,8 @@ class OpenReadsTest {
     private static CompletableFuture<?> settle(Part part, long version) {
         Rows none = new Rows(new byte[0], new long[0]);
         part.answer = version == ABSENT ? null : new Answer(version, false, "any", SCHEMA, none);
-        part.problem = version == ABSENT ? ErrorCode.TABLE_NOT_FOUND.because("None.").problem() : null;
+        part.problem =
+                version == ABSENT ? ErrorCode.TABLE_NOT_FOUND.because("None.").problem() : null;
         return completedFuture(part);
     }
 }

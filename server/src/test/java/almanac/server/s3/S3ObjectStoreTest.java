@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Ids;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import almanac.engine.AlmanacException;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** The contract, against SeaweedFS on loopback. Outside CI it is skipped unless {@code weed} is on the PATH. */
