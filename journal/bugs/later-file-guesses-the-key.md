@@ -17,7 +17,7 @@ Until part 1 is saved, a part of a new table takes its own first column for the 
 
 ## Fix
 
-Such a refusal now has `needs_part: 1`. The command line waits for the first file, and sends the refused one again. A program that sends parts itself does the same, or names the key.
+Such a refusal now has `needs_part: 1`. The command line waits for the first file, and sends the refused one again. A program that sends parts itself does the same, under a new idempotency key, or names the key.
 Keeping a part's rows without checking their keys would have spared it that, but needs changes to all three parsers and to the stored parts. That was not tried.
 
 ## Cost

@@ -23,8 +23,8 @@ Until then the file is judged anew, by the same key and columns. Making every re
 
 ## Cost
 
-The `Opened` record of an outcome has one more field, and a purge takes the texts out of it. After such a change of the table, a mended file under the old key gets 422, or the old refusal
-if the first file was not read to its end. Only the key's last such refusal is kept, and earlier builds kept none.
+The `Opened` record of an outcome has one more field, and a purge takes the texts out of it. After such a change of the table, a mended file under the old key gets 422 (at first the old refusal,
+if the first file was not read to its end: see refusals-of-parts-and-mended-files.md). Only the key's last such refusal is kept, and earlier builds kept none.
 
 ## Test
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
     public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     /**
      * An earlier base: its first version, the uploads that own its objects, and the revision that ended it. The files that a
@@ -210,14 +210,15 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         if (file[0] == 1) {
             return decodeFormat1(new Decoder(file, 1));
         }
-        Decoder in = new Decoder(file).expectFormat(FORMAT_VERSION, "a base");
+        int format = file[0] == 2 ? 2 : FORMAT_VERSION;
+        Decoder in = new Decoder(file).expectFormat(format, "a base");
         return new Base(
                 in.number(),
                 in.number(),
                 in.flag()
                         ? new Live(
                                 Schema.decode(in),
-                                FileLayer.decode(in),
+                                format == 2 ? FileLayer.decodeFormat2(in) : FileLayer.decode(in),
                                 in.list(Run::decode),
                                 Presumptions.decode(in),
                                 in.list(from -> new Rename(from.text(), from.text())),

@@ -13,12 +13,28 @@ import java.util.stream.Stream;
  * @param differences runs of changed and removed rows, oldest first. They also hide the rows of a key that has several
  * @param rows its distinct keys
  * @param endsWithLineBreak whether the file, or each of its parts, is known to have ended with one
+ * @param erasedRows how many rows purges have taken out of it that no merge has named since
  */
-public record FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak) {
+public record FileLayer(
+        FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak, long erasedRows) {
     public static final FileLayer EMPTY = keyed(FileSet.EMPTY, false);
+
+    /** One that no purge has changed. */
+    public FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, long rows, boolean endsWithLineBreak) {
+        this(keyed, rowSet, differences, rows, endsWithLineBreak, 0);
+    }
 
     public static FileLayer keyed(FileSet files, boolean endsWithLineBreak) {
         return new FileLayer(files, RowSet.EMPTY, List.of(), files.rows(), endsWithLineBreak);
+    }
+
+    /** The rows that it would have if no purge had erased any. */
+    public long rowsAsSent() {
+        return rows + erasedRows;
+    }
+
+    public FileLayer withErasedRows(long erased) {
+        return new FileLayer(keyed, rowSet, differences, rows, endsWithLineBreak, erased);
     }
 
     /** What a copy holds of it. */
@@ -56,14 +72,14 @@ public record FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, lon
     }
 
     public FileLayer withDifferences(List<Run> runs) {
-        return new FileLayer(keyed, rowSet, runs, rows, endsWithLineBreak);
+        return new FileLayer(keyed, rowSet, runs, rows, endsWithLineBreak, erasedRows);
     }
 
     /** This file's differences, laid over another. */
     public FileLayer over(FileLayer below) {
         List<Run> runs =
                 Stream.concat(below.differences.stream(), differences.stream()).toList();
-        return new FileLayer(below.keyed, below.rowSet, runs, rows, endsWithLineBreak);
+        return new FileLayer(below.keyed, below.rowSet, runs, rows, endsWithLineBreak, erasedRows);
     }
 
     /** With {@code output} in the place of {@code input}, and later differences on top. Unchanged unless that is its start. */
@@ -84,16 +100,21 @@ public record FileLayer(FileSet keyed, RowSet rowSet, List<Run> differences, lon
     /** Row files are always objects of their own, and never move. */
     public FileLayer map(UnaryOperator<FileRef> move) {
         List<Run> moved = differences.stream().map(run -> run.map(move)).toList();
-        return new FileLayer(keyed.map(move), rowSet, moved, rows, endsWithLineBreak);
+        return new FileLayer(keyed.map(move), rowSet, moved, rows, endsWithLineBreak, erasedRows);
     }
 
     public void encode(Encoder out) {
         keyed.encode(out);
         rowSet.encode(out);
-        out.list(differences, Run::encode).number(rows).flag(endsWithLineBreak);
+        out.list(differences, Run::encode).number(rows).flag(endsWithLineBreak).number(erasedRows);
     }
 
     public static FileLayer decode(Decoder in) {
+        return decodeFormat2(in).withErasedRows(in.number());
+    }
+
+    /** As a base of version 2 has it. */
+    static FileLayer decodeFormat2(Decoder in) {
         return new FileLayer(FileSet.decode(in), RowSet.decode(in), in.list(Run::decode), in.number(), in.flag());
     }
 }

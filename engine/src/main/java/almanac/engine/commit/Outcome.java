@@ -63,12 +63,27 @@ public sealed interface Outcome {
     record PartSaved(
             long attempt, long rows, long sum, @Nullable String digest) implements Outcome {}
 
+    /** A part was refused for what it holds. */
+    @JsonTypeName("PartRefused")
+    record PartRefused(Problem problem, BytesRead read) implements Outcome {}
+
+    /** The start of a body as it was sent, or all of it, by its length and CRC-32C. It only chooses between two refusals. */
+    record BytesRead(long length, long crc, Rest rest) {
+        public enum Rest {
+            UNREAD,
+            NONE,
+            /** The body itself failed there, as zstd data does that stops early. */
+            BROKEN
+        }
+    }
+
     /**
      * An upload's end.
      *
      * @param digest of the file, if it came in one request and was read to its end
      * @param report the runs of {@link Fate}s, whose cells are in {@code schema}
      * @param relisting null if those runs are the whole report
+     * @param read of a file that came in one request, when its builder refused it
      */
     @JsonTypeName("Ended")
     record Ended(
@@ -80,7 +95,8 @@ public sealed interface Outcome {
             @Nullable String digest,
             @Nullable Schema schema,
             List<Run> report,
-            @Nullable Relisting relisting)
+            @Nullable Relisting relisting,
+            @Nullable BytesRead read)
             implements Outcome {
 
         /** Without a relisting. */
@@ -93,16 +109,20 @@ public sealed interface Outcome {
                 @Nullable String digest,
                 @Nullable Schema schema,
                 List<Run> report) {
-            this(upload, state, base, result, problem, digest, schema, report, null);
+            this(upload, state, base, result, problem, digest, schema, report, null, null);
         }
 
         public static Ended without(Upload upload, Upload.State state, Problem problem, @Nullable String digest) {
-            return new Ended(upload.id(), state, upload.base(), null, problem, digest, null, List.of(), null);
+            return new Ended(upload.id(), state, upload.base(), null, problem, digest, null, List.of());
+        }
+
+        public Ended after(@Nullable BytesRead bytes) {
+            return new Ended(upload, state, base, result, problem, digest, schema, report, relisting, bytes);
         }
 
         /** As a reply needs it. */
         public Ended withoutReport() {
-            return new Ended(upload, state, base, result, problem, digest, null, List.of(), null);
+            return new Ended(upload, state, base, result, problem, digest, null, List.of(), null, read);
         }
 
         Ended withoutRows() {
@@ -115,12 +135,13 @@ public sealed interface Outcome {
                     digest,
                     null,
                     List.of(),
-                    null);
+                    null,
+                    read);
         }
 
         Ended moveReport(UnaryOperator<FileRef> move) {
             List<Run> moved = report.stream().map(run -> run.map(move)).toList();
-            return new Ended(upload, state, base, result, problem, digest, schema, moved, relisting);
+            return new Ended(upload, state, base, result, problem, digest, schema, moved, relisting, read);
         }
 
         /** The result, or else the problem thrown. */

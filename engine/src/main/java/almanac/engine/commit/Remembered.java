@@ -15,6 +15,7 @@ import almanac.format.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,7 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         Remembered was = decode(stored);
         Outcome bare = switch (was.outcome) {
             case Outcome.Refused(Problem problem) -> new Outcome.Refused(problem.withoutTexts());
+            case Outcome.PartRefused part -> new Outcome.PartRefused(part.problem().withoutTexts(), part.read());
             case Outcome.Ended ended -> ended.withoutRows();
             case Outcome.Opened opened
             when opened.refusal() != null -> opened.refused(opened.refusal().withoutRows());
@@ -100,14 +102,16 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
 
     /**
      * What an upload in one request gets in place of a new decision, or null. A file that was refused is judged anew only
-     * under the same key and columns, where only a mended one can pass.
+     * while nothing but a mended file can end otherwise.
+     *
+     * @param hasMovedOn whether the table may answer the same file otherwise than it did at a base
      */
     @Nullable
-    Outcome replayForUpload(Request request, Table table) {
+    Outcome replayForUpload(Request request, LongPredicate hasMovedOn) {
         if (isFinal()) {
             return replayFor(request);
         }
-        return outcome instanceof Outcome.Opened opened && table.base().version() > opened.base() && isOf(request)
+        return outcome instanceof Outcome.Opened opened && opened.refusal() != null && isOf(request) && hasMovedOn.test(opened.base())
                 ? opened.refusal()
                 : null;
     }

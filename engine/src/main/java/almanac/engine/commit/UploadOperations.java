@@ -66,7 +66,7 @@ final class UploadOperations {
         Key ownKey = Remembered.keyOfUpload(draft.hash(), asked.id());
         draft.readOutcomes(List.of(key, ownKey));
         Remembered earlier = draft.outcome(key);
-        Outcome replay = earlier == null ? null : earlier.replayForUpload(request, table);
+        Outcome replay = earlier == null ? null : earlier.replayForUpload(request, base -> hasMovedOn(asked, base));
         if (replay != null) {
             return replay;
         }
@@ -117,6 +117,19 @@ final class UploadOperations {
         return end(close.upload(), List.of(close.guard()), close::end);
     }
 
+    /** Whether the table has got another key or other columns since that base, or would no longer let the upload begin. */
+    private boolean hasMovedOn(Upload upload, long base) {
+        try {
+            upload.from(base, placement.settings(), node.settings()).checkOpening(table, history);
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return true;
+        }
+        return table.base().version() > base;
+    }
+
     /** Null if the builder has more to do: to build the file again, to rebase many edits, or to refuse the upload. */
     private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
         Rebased rebased;
@@ -154,7 +167,7 @@ final class UploadOperations {
         draft.readOutcomes(List.of(ownKey, key));
         Remembered own = draft.outcome(ownKey);
         Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
-        Outcome replay = bound == null ? null : bound.replayForUpload(upload.request(), table);
+        Outcome replay = bound == null ? null : bound.replayForUpload(upload.request(), base -> hasMovedOn(upload, base));
         if (own != null && own.outcome() instanceof Outcome.Ended ended) {
             return replay != null ? replay : ended;
         }
@@ -175,7 +188,7 @@ final class UploadOperations {
         Key key = draft.keyOf(upload.request());
         if (upload.bindsKey() && Upload.bindsKey(ended)) {
             draft.remember(key, new Remembered(upload.request(), ended));
-        } else if (upload.bindsKey() && Upload.isFaultOfFile(ended)) {
+        } else if (upload.bindsKey() && Upload.isFaultOfFile(ended.problem())) {
             Remembered bound = draft.outcome(key);
             if (bound != null && bound.outcome() instanceof Outcome.Opened opened) {
                 draft.remember(key, new Remembered(upload.request(), opened.refused(ended)));

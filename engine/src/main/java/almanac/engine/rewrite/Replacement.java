@@ -46,12 +46,12 @@ public record Replacement(
     /** For a file that has turned out to be the previous one. */
     public Replacement unchanged() {
         return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak())
-                .from(merged);
+                .from(merged, file.erasedRows());
     }
 
-    /** The same file, as the result of a merge. */
-    public Replacement from(@Nullable Merged merge) {
-        return new Replacement(schema, renames, file, changes, carried, notes, presumed, merge);
+    /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
+    public Replacement from(@Nullable Merged merge, long erasedRows) {
+        return new Replacement(schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge);
     }
 
     /** Against the previous file, if the two were compared. */

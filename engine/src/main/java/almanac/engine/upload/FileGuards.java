@@ -20,16 +20,18 @@ final class FileGuards {
         }
     }
 
+    /** Rows that a purge has erased count on both sides, as if they were still there. */
     static void checkShrink(long previousRows, boolean endedWithLineBreak, FileLayer file, boolean isMerged) {
-        boolean halves = 2 * file.rows() < previousRows;
-        boolean looksCut = file.rows() < previousRows && endedWithLineBreak && !file.endsWithLineBreak();
+        long rows = file.rowsAsSent();
+        boolean halves = 2 * rows < previousRows;
+        boolean looksCut = rows < previousRows && endedWithLineBreak && !file.endsWithLineBreak();
         if (previousRows >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
             throw ErrorCode.TOO_FEW_ROWS
-                    .because((isMerged ? "The merged file would have " : "The file has ") + file.rows()
+                    .because((isMerged ? "The merged file would have " : "The file has ") + rows
                             + " rows, where the previous one had " + previousRows
                             + (looksCut ? ", and it stops inside a line, as if it was cut" : "")
                             + ". Check that it is whole. If it is, send it with allow_shrink=true.")
-                    .with("rows", file.rows())
+                    .with("rows", rows)
                     .with("previous_rows", previousRows);
         }
     }

@@ -134,7 +134,7 @@ public final class Folds {
             staging.index(file.rowSet(), seed, true);
         }
         staging.await();
-        return file;
+        return file.withErasedRows(source.erasedRows());
     }
 
     private List<Function<StandingRows, List<RowFile.Frames>>> piecesOf(FileLayer source) {

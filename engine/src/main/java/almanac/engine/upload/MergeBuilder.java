@@ -21,6 +21,7 @@ import almanac.format.Key;
 import almanac.format.KeyBatch;
 import almanac.format.Keys;
 import almanac.format.Layer;
+import almanac.format.Notes;
 import almanac.format.RowFile;
 import almanac.format.RowSet;
 import almanac.format.Rows;
@@ -49,6 +50,7 @@ final class MergeBuilder {
     private final Schema schema;
     private final CopiedFile copies;
     private FileChanges changes = FileChanges.NONE;
+    private long namedErased;
 
     /** Only for a dry run: the previous file's rows of the keys that it names. */
     private Run namedBefore = Commit.NO_CHANGE;
@@ -67,6 +69,12 @@ final class MergeBuilder {
         boolean isSmall = rows.recordBytes() <= node.sizes().keyedBytes();
         Run named = (isSmall ? workshop.sorts() : workshop.largeSorts()).with(() -> write(rows, objects));
         return new Merged(named, changes);
+    }
+
+    /** Of the rows that purges took out of the previous file, those that the merge has not named. */
+    long erasedRowsLeft() {
+        // An earlier build noted erased rows, but did not count them.
+        return Math.max(0, table.base().file().erasedRows() - namedErased);
     }
 
     /** The table with only those rows of its file that a dry run has named. No other row can differ. */
@@ -136,6 +144,15 @@ final class MergeBuilder {
             FileChanges found = node.compute(() -> add(rows, from, old, out, oldOut));
             changes = changes.plus(found);
             next += old.size();
+        }
+        if (table.base().file().erasedRows() > 0) {
+            Values notes = node.slices(table.hash(), Nearby.NONE, Lane.BULK)
+                    .find(Run.layers(table.base().notes()), slice, KeyBatch.of(keys));
+            long erased = node.compute(() -> IntStream.range(0, keys.size())
+                    .mapToObj(notes::get)
+                    .filter(noted -> noted != null && Notes.areOfErasedRow(noted, schema.cellCount()))
+                    .count());
+            namedErased += erased;
         }
     }
 

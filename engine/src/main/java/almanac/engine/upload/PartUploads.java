@@ -87,7 +87,8 @@ public final class PartUploads {
             throw ErrorCode.INVALID_REQUEST.because("Parts are numbered from 1 to " + Limits.UPLOAD_PARTS + ".");
         }
         Request request = Request.of(caller, new Put(id, number), encoding);
-        SummedBody summed = new SummedBody(node.scheduler(), body);
+        CountedBody counted = new CountedBody(node.scheduler(), body);
+        SummedBody summed = new SummedBody(node.scheduler(), counted);
         return log.inSlot(table, () -> {
             Outcome outcome = keyed.earlier(table, request);
             try {
@@ -95,17 +96,36 @@ public final class PartUploads {
                     outcome = savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
                 }
             } catch (AlmanacException e) {
-                // A twin under the same key may have been saved while this one's body came.
-                outcome = e.code().isRefusal() && caller.isKeyOwn() ? keyed.earlier(table, request) : null;
+                outcome = e.code().isRefusal() && caller.isKeyOwn() ? refuse(table, request, e.problem(), counted.soFar()) : null;
                 if (outcome == null) {
                     throw e;
                 }
+            }
+            if (outcome instanceof Outcome.PartRefused(Problem problem, Outcome.BytesRead read) && counted.repeats(read)) {
+                throw new AlmanacException(problem);
             }
             if (outcome instanceof Outcome.PartSaved saved && summed.is(saved)) {
                 return saved.rows();
             }
             throw Request.keyReused();
         });
+    }
+
+    /**
+     * Returns null if the refusal is this request's own. A twin under the same key may have ended while its body came. What
+     * the part is blamed for rests on the table's key and columns, or on part 1, so that is kept as the key's outcome.
+     * A body that is broken in itself is saved under no columns, so it leaves the key free.
+     */
+    private @Nullable Outcome refuse(TableName table, Request request, Problem problem, Outcome.BytesRead read) {
+        Outcome earlier = keyed.earlier(table, request);
+        boolean blamesPart = Upload.isFaultOfFile(problem)
+                || problem.code() == ErrorCode.SCHEMA_MISMATCH
+                || problem.code() == ErrorCode.CONFLICT;
+        if (earlier != null || !blamesPart || read.rest() == Outcome.BytesRead.Rest.BROKEN) {
+            return earlier;
+        }
+        Outcome outcome = keyed.once(table, request, _ -> new Outcome.PartRefused(problem, read));
+        return outcome instanceof Outcome.PartRefused first && first.read().equals(read) && first.problem().code() == problem.code() ? null : outcome;
     }
 
     private Outcome savePart(

@@ -17,6 +17,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore;
 import almanac.engine.serve.Staging;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectWriter;
 import almanac.format.Address;
@@ -94,7 +95,7 @@ public final class Purges {
         DeletedRows first = DeletedRows.of(node, name, table, runs.edits(), objects);
         DeletedRows deleted = first.in(
                 first.file().differences().isEmpty()
-                        ? outOfPacks(first.file())
+                        ? kept(name, first.file())
                         : log.folds().rewrite(name, table, first.file(), claim));
         Staging staging = new Staging(node, name, claim.guard());
         for (int round = 0; round < ROUNDS && deleted != null; round++) {
@@ -132,8 +133,14 @@ public final class Purges {
         return new Outcome.Fenced();
     }
 
-    /** A file with nothing hidden in it keeps its objects. */
-    private FileLayer outOfPacks(FileLayer file) {
+    /**
+     * A file with nothing hidden in it keeps its objects. They are read all the same, since the history that a purge ends
+     * is what would mend their loss.
+     */
+    private FileLayer kept(TableName name, FileLayer file) {
+        if (!file.files().isEmpty() && node.damage().survey(name, Damage.Check.WHOLE) != null) {
+            throw Damage.error();
+        }
         return file.map(data -> data.address() instanceof Address.Packed
                 ? data.at(new Address.Inline(node.await(node.files().readOnce(data, Lane.BULK))))
                 : data);

@@ -8,22 +8,19 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Sums a part's bytes as they were sent, which tells a retry from another part under the same key. */
 final class SummedBody implements Body {
     private final Scheduler scheduler;
-    private final Body body;
-    private final CRC32C crc = new CRC32C();
+    private final CountedBody body;
     private final MessageDigest sha256 = Sha256.start();
     private @Nullable String digest;
-    private long length;
     private boolean ended;
     private boolean isTaken;
     private CompletableFuture<byte[]> lastRead = CompletableFuture.completedFuture(new byte[0]);
 
-    SummedBody(Scheduler scheduler, Body body) {
+    SummedBody(Scheduler scheduler, CountedBody body) {
         this.scheduler = scheduler;
         this.body = body;
     }
@@ -57,9 +54,10 @@ final class SummedBody implements Body {
     /** Whether these are the bytes of a saved part. Reads whatever is left. */
     boolean is(Outcome.PartSaved saved) {
         String own = digest();
+        Outcome.BytesRead all = body.soFar();
         return saved.digest() != null
                 ? own.equals(saved.digest())
-                : saved.sum() == (length << Integer.SIZE | crc.getValue());
+                : saved.sum() == (all.length() << Integer.SIZE | all.crc());
     }
 
     /** A parser that was stopped early may still be waiting for a piece, and then ask for the next. */
@@ -70,10 +68,8 @@ final class SummedBody implements Body {
 
     private byte[] read() {
         byte[] piece = scheduler.await(body.next());
-        length += piece.length;
         ended = piece.length == 0;
         return scheduler.await(scheduler.compute(() -> {
-            crc.update(piece);
             sha256.update(piece);
             return piece;
         }));

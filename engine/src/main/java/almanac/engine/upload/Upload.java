@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The record of an upload or a restore that hasn't ended. It is also the claim on the upload's objects. Its end deletes
@@ -122,9 +123,8 @@ public record Upload(
                 };
     }
 
-    /** Whether an end blames the file. The same file might pass under another key column, or other columns. */
-    public static boolean isFaultOfFile(Outcome.Ended end) {
-        Problem problem = end.problem();
+    /** Whether a refusal blames the file. The same file might pass under another key column, or other columns. */
+    public static boolean isFaultOfFile(@Nullable Problem problem) {
         return problem != null
                 && switch (problem.code()) {
                     case INVALID_CSV,
@@ -132,6 +132,7 @@ public record Upload(
                             INVALID_REQUEST,
                             UNKNOWN_COLUMN,
                             DUPLICATE_KEY,
+                            EMPTY_UPLOAD,
                             ROW_COUNT_MISMATCH,
                             TOO_LARGE -> true;
                     default -> false;
@@ -242,7 +243,7 @@ public record Upload(
                 merged != null ? merged.keys() : replacement.file().rows());
         if (guardsShrink()) {
             FileLayer previous = current.base().file();
-            FileGuards.checkShrink(previous.rows(), previous.endsWithLineBreak(), replacement.file(), merged != null);
+            FileGuards.checkShrink(previous.rowsAsSent(), previous.endsWithLineBreak(), replacement.file(), merged != null);
         }
     }
 

@@ -69,6 +69,7 @@ public record UploadResult(
                 digest,
                 schema,
                 rebased.report().runs(),
-                rebased.report().rest(rebased.terms()));
+                rebased.report().rest(rebased.terms()),
+ null);
     }
 }

@@ -72,6 +72,7 @@ final class UploadWorkflow {
     private final Upload upload;
     private final PointerStore.Condition guard;
     private @Nullable String digest;
+    private Outcome.@Nullable BytesRead bytesRead;
     private @Nullable MergeBuilder merge;
     private LastFiles.@Nullable Known known;
 
@@ -100,6 +101,11 @@ final class UploadWorkflow {
     /** Notes the digest of a file that came in one request. */
     void setDigest(String fileDigest) {
         digest = fileDigest;
+    }
+
+    /** Notes what a refusal of such a file rests on. */
+    void setBytesRead(Outcome.BytesRead read) {
+        bytesRead = read;
     }
 
     /** The table as it is now. Throws if the upload has no chance any more, so that no work is wasted on it. */
@@ -177,17 +183,17 @@ final class UploadWorkflow {
         FileChanges changes = merged.changes();
         Run run = changes.equals(FileChanges.NONE) ? Commit.NO_CHANGE : merged.named();
         // The next whole file is judged by how the last whole one ended.
-        boolean endsLines = previous.rows() == 0 ? endsWithLineBreak : previous.endsWithLineBreak();
+        boolean endsLines = previous.rowsAsSent() == 0 ? endsWithLineBreak : previous.endsWithLineBreak();
         Replacement built = Replacement.ofDifference(
                         schema, run, changes, previous.rows() + changes.added() - changes.removed(), endsLines)
-                .from(merged);
+                .from(merged, builder.erasedRowsLeft());
         if (upload.options().dryRun() || run.bytes() <= workshop.roomOver(previous, node.sizes())) {
             return built;
         }
         upload.check(checkedTable(), built);
         RowSet all = node.damage()
                 .explaining(upload.table(), () -> builder.allRows(built.fileOver(checkedTable()), writer()));
-        return Replacement.of(schema, List.of(), whole(all, endsLines)).from(merged);
+        return Replacement.of(schema, List.of(), whole(all, endsLines)).from(merged, builder.erasedRowsLeft());
     }
 
     private FileLayer whole(RowSet rows, boolean endsWithLineBreak) {
@@ -316,7 +322,7 @@ final class UploadWorkflow {
     Outcome fail(Problem problem) {
         Upload.State state =
                 problem.code().isRefusal() || upload.resumable() ? Upload.State.REFUSED : Upload.State.ABORTED;
-        return close(Outcome.Ended.without(upload, state, problem, digest));
+        return close(Outcome.Ended.without(upload, state, problem, digest).after(bytesRead));
     }
 
     private Outcome close(Outcome.Ended end) {

@@ -61,8 +61,9 @@ public final class Uploads {
 
     public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding) {
         Upload draft = draft(table, caller, options, encoding);
+        CountedBody counted = new CountedBody(node.scheduler(), body);
         try (Intake intake =
-                new Intake(node, parser, body, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
+                new Intake(node, parser, counted, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             Outcome.Ended end = attempt(draft, small, workflow -> {
                 try {
@@ -70,13 +71,12 @@ public final class Uploads {
                 } catch (AlmanacException e) {
                     if (e.code().isRefusal()) {
                         intake.digestWithin(DIGEST_MILLIS).ifPresent(workflow::setDigest);
+                        workflow.setBytesRead(counted.soFar());
                     }
                     throw e;
                 }
             });
-            if (end.upload() != draft.id()
-                    && end.digest() != null
-                    && isOfAnotherFile(end, intake.digests().like(end.digest()))) {
+            if (end.upload() != draft.id() && isOfAnotherFile(end, intake, counted)) {
                 throw Request.keyReused();
             }
             return end.orThrow();
@@ -96,7 +96,11 @@ public final class Uploads {
             log.checkRoom(table);
             return workflow.stageAndCommit(workflow.repeat(digest, encoding), List.of());
         });
-        if (end.upload() != draft.id() && end.digest() != null && isOfAnotherFile(end, digest)) {
+        if (end.upload() != draft.id() && end.digest() == null && Upload.isFaultOfFile(end.problem())) {
+            // Only its bytes tell whether this is the file that was refused.
+            throw LastFiles.unknown();
+        }
+        if (end.upload() != draft.id() && end.digest() != null && !digest.equals(end.digest())) {
             // Digests of two kinds say nothing of each other, but the file will.
             throw FileDigests.isXxh3(digest) == FileDigests.isXxh3(end.digest())
                     ? Request.keyReused()
@@ -147,9 +151,14 @@ public final class Uploads {
         return new Restore(before, upload, UploadOptions.ofRestore(result.version(), false));
     }
 
-    /** A file that broke off as CSV has no digest, and may well be the one that was refused without being parsed. */
-    private static boolean isOfAnotherFile(Outcome.Ended end, String digest) {
-        return digest.isEmpty() ? end.result() != null : !digest.equals(end.digest());
+    /** A file that can't be parsed has no digest, and may well be the one that was refused for the table's state. */
+    private static boolean isOfAnotherFile(Outcome.Ended end, Intake intake, CountedBody body) {
+        boolean blamesFile = Upload.isFaultOfFile(end.problem());
+        if (end.digest() == null) {
+            return blamesFile && end.read() != null && !body.repeats(end.read());
+        }
+        String digest = intake.digests().like(end.digest());
+        return digest.isEmpty() ? end.result() != null || blamesFile : !digest.equals(end.digest());
     }
 
     private UploadResult restore(TableName table, Request request, Restore restore) {

@@ -82,7 +82,7 @@ record Csv(List<String> header, List<Map<String, String>> rows, boolean ragged, 
                         (_, _) -> Set.of("true", "1").contains(row.getOrDefault(DELETE_COLUMN, ""))
                                 ? null
                                 : Model.project(row, columns)));
-        boolean endsLines = table.file().isEmpty() ? merge.endsLines() : table.endsLines();
+        boolean endsLines = table.sizeAsSent().rows() == 0 ? merge.endsLines() : table.endsLines();
         return new Model(0, merge.key(), columns, rows, rows, endsLines, Map.of(), 0, Map.of());
     }
 

@@ -196,12 +196,12 @@ final class Ledger {
             verdict.must().add(e.code());
             return verdict;
         }
+        Replaced replaced = new Replaced(table, incoming, ask.named(), base, way(ask, opening, incoming));
         if (!options.allowEmpty()
                 && !opening.policy().allowsShrink()
-                && incoming.size().isTooSmallAfter(table.size())) {
+                && replaced.result().sizeAsSent().isTooSmallAfter(table.sizeAsSent())) {
             verdict.must().add(ErrorCode.TOO_FEW_ROWS);
         }
-        Replaced replaced = new Replaced(table, incoming, ask.named(), base, way(ask, opening, incoming));
         if (replaced.meeting.mayConflict()) {
             (replaced.meeting.mustConflict() ? verdict.must() : verdict.may()).add(ErrorCode.CONFLICT);
         }

@@ -67,6 +67,24 @@ class LostFilesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"GONE,60", "GONE,1000", "BAD_BLOCK,60", "BAD_BLOCK,1000"})
+    void purgeOfADamagedFileIsRefusedAndLeavesTheUndo(Fault fault, int rows) {
+        Scene.aged(scene -> {
+            scene.replace("", file(rows, VALUE));
+            List<String> before = scene.rows();
+            UploadResult second = scene.replace("", file(rows, "y" + VALUE));
+            inflict(scene, fault, dataFile(scene));
+
+            assertRefused(
+                    ErrorCode.TABLE_DAMAGED,
+                    () -> scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge"))));
+
+            scene.undo(second);
+            assertThat(scene.rows()).isEqualTo(before);
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {KEYED_ROWS, ROWS})
     void mergeIntoALostFileIsRefused(int rows) {
         Scene.aged(scene -> {

@@ -37,6 +37,9 @@ record Model(
         Map<String, Map<String, String>> erased) {
     static final Model NONE = new Model(0, null, Set.of(), Map.of(), Map.of(), true, Map.of(), 0, Map.of());
 
+    /** Begins the key of an erased row that only counts any more. No edit or file names it. */
+    private static final String FORGOTTEN = "forgotten at ";
+
     /** A table that holds a file and nothing else. */
     static Model of(String key, Set<String> columns, Map<String, Map<String, String>> rows) {
         return new Model(0, key, columns, rows, rows, true, Map.of(), 0, Map.of());
@@ -68,6 +71,11 @@ record Model(
 
     FileSize size() {
         return new FileSize(file.size(), endsLines);
+    }
+
+    /** For the guard against shrunk files. */
+    FileSize sizeAsSent() {
+        return new FileSize(file.size() + erased.size(), endsLines);
     }
 
     Map<String, String> withKey(String rowKey, Map<String, String> cells) {
@@ -124,8 +132,8 @@ record Model(
         nextErased.keySet().removeAll(staying);
         Map<String, Edited> nextEdited = new TreeMap<>(edited);
         for (String gone : List.copyOf(nextErased.keySet())) {
-            if (!isNoted.test(gone)) {
-                nextErased.remove(gone);
+            if (!gone.startsWith(FORGOTTEN) && !isNoted.test(gone)) {
+                nextErased.put(FORGOTTEN + version + " " + gone, nextErased.remove(gone));
                 nextEdited.computeIfPresent(gone, (_, held) -> held.madeOver(null, 0));
             }
         }

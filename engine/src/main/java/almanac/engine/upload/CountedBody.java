@@ -1,0 +1,97 @@
+package almanac.engine.upload;
+
+import almanac.engine.commit.Outcome.BytesRead;
+import almanac.engine.commit.Outcome.BytesRead.Rest;
+import almanac.engine.port.Body;
+import almanac.engine.port.Scheduler;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/**
+ * Notes what has been read of a body. A refusal rests on no other bytes, so they tell a retry from a mended file even if
+ * the rest never came, or can't be parsed.
+ */
+final class CountedBody implements Body {
+    private final Scheduler scheduler;
+    private final Body body;
+    private final CRC32C crc = new CRC32C();
+    private long length;
+    private Rest rest = Rest.UNREAD;
+    private boolean isTaken;
+    private CompletableFuture<byte[]> lastRead = CompletableFuture.completedFuture(new byte[0]);
+
+    CountedBody(Scheduler scheduler, Body body) {
+        this.scheduler = scheduler;
+        this.body = body;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> next() {
+        CompletableFuture<byte[]> read = new CompletableFuture<>();
+        synchronized (this) {
+            if (isTaken) {
+                return CompletableFuture.failedFuture(new CancellationException());
+            }
+            lastRead = read;
+        }
+        body.next().whenComplete((piece, failure) -> {
+            if (failure != null) {
+                noteBroken();
+                read.completeExceptionally(failure);
+            } else {
+                count(piece, piece.length);
+                read.complete(piece);
+            }
+        });
+        return read.copy();
+    }
+
+    @Override
+    public void unzipped(int bytes) {
+        body.unzipped(bytes);
+    }
+
+    synchronized BytesRead soFar() {
+        return new BytesRead(length, crc.getValue(), rest);
+    }
+
+    /**
+     * Whether it has the bytes that were read of an earlier one, and ends there if that did. Nobody else can read on. Throws
+     * 503 if too much has been read to tell, since the next try meets the earlier outcome before it reads.
+     */
+    boolean repeats(BytesRead earlier) {
+        scheduler.await(takeFromParser());
+        if (earlier.rest() == Rest.UNREAD && soFar().length() > earlier.length()) {
+            throw UploadWorkflow.overtaken();
+        }
+        long wanted = switch (earlier.rest()) {
+            case UNREAD -> earlier.length();
+            case NONE -> earlier.length() + 1;
+            // If this one is broken too, reading it throws its own fault.
+            case BROKEN -> Long.MAX_VALUE;
+        };
+        for (BytesRead read = soFar(); read.rest() == Rest.UNREAD && read.length() < wanted; read = soFar()) {
+            byte[] piece = scheduler.await(body.next());
+            count(piece, (int) Math.min(piece.length, wanted - read.length()));
+        }
+        BytesRead own = soFar();
+        return earlier.rest() != Rest.BROKEN && own.length() == earlier.length() && own.crc() == earlier.crc();
+    }
+
+    /** A parser that was stopped early may still be waiting for a piece, and then ask for the next. */
+    private synchronized CompletableFuture<byte[]> takeFromParser() {
+        isTaken = true;
+        return lastRead;
+    }
+
+    private synchronized void count(byte[] piece, int bytes) {
+        crc.update(piece, 0, bytes);
+        length += bytes;
+        rest = piece.length == 0 ? Rest.NONE : Rest.UNREAD;
+    }
+
+    private synchronized void noteBroken() {
+        rest = Rest.BROKEN;
+    }
+}

@@ -1,0 +1,182 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
+import almanac.engine.upload.UploadOptions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A refused file gets its refusal again under its key, whatever has become of the table. Another file never does. */
+class RefusedFilesTest {
+    private static final String RAGGED = "id,a\nk,1,2\n";
+    private static final String MENDED = "id,a\nk,1\n";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "id,a\n"})
+    void emptyFileIsRefusedAsEmptyAfterAnotherUpload(String empty) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            assertRefused(ErrorCode.EMPTY_UPLOAD, () -> replace(scene, "", body(empty)));
+            scene.replace("", "id,a", "k,other");
+
+            assertRefused(ErrorCode.EMPTY_UPLOAD, () -> replace(scene, "", body(empty)));
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body(MENDED)));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"on_conflict=refuse", "on_conflict=rebase"})
+    void refusalOutlastsAnEditAndAPurge(String query) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,first");
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, query, body(RAGGED)));
+
+            scene.put("k", "a=edited");
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, query, body(RAGGED)));
+            purge(scene);
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, query, body(RAGGED)));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mendedFileIsNotBlamedForTheBrokenOne(boolean restNeverComes) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            String rest = "more,1\n".repeat(20);
+            Body first = restNeverComes ? stalling(RAGGED + rest) : body(RAGGED + rest + rest);
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", first));
+            scene.replace("", "id,a", "k,other");
+
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body(MENDED + rest + rest)));
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", body(RAGGED + rest + rest)));
+        });
+    }
+
+    @Test
+    void wholeFileIsNotBlamedForItsCutStart() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", body("id,a\nk")));
+            scene.replace("", "id,a", "k,other");
+
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body(MENDED)));
+        });
+    }
+
+    @Test
+    void wholeFileIsNotBlamedForABodyThatBrokeOff() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            Body broken = () -> CompletableFuture.failedFuture(ErrorCode.INVALID_CSV.because("The zstd data stops."));
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", broken));
+            scene.replace("", "id,a", "k,other");
+
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", broken));
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body(MENDED)));
+        });
+    }
+
+    @Test
+    void emptyFileIsNotBlamedForAnothersDuplicates() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            assertRefused(ErrorCode.DUPLICATE_KEY, () -> replace(scene, "", body("id,a\nk,1\nk,2\n")));
+            scene.replace("", "id,a", "k,other");
+
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body("")));
+        });
+    }
+
+    @Test
+    void mendedFileIsCommittedWhileTheTableIsAsItWas() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", body(RAGGED)));
+
+            replace(scene, "", body(MENDED));
+
+            assertThat(scene.rows()).containsExactly("k,1");
+        });
+    }
+
+    @Test
+    void refusedPartIsNotSavedUnderItsKey() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.call(engine -> engine.tables()
+                    .create(TABLE, new Caller("", "create"), StoryKeys.PLAIN.ofNewTable("id"), List.of("id", "a")));
+            long id = open(scene, "");
+            assertRefused(ErrorCode.SCHEMA_MISMATCH, () -> put(scene, id, "part", "id,secret\nk,1\n"));
+
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> put(scene, id, "part", MENDED));
+            assertThat(put(scene, id, "correction", MENDED)).isOne();
+            scene.call(engine -> engine.builder().parts().commitAndWait(TABLE, new Caller("", "commit"), id, 1));
+
+            assertRefused(ErrorCode.SCHEMA_MISMATCH, () -> put(scene, id, "part", "id,secret\nk,1\n"));
+            purge(scene);
+            assertThatThrownBy(() -> put(scene, id, "part", "id,secret\nk,1\n"))
+                    .hasMessageContaining("purge")
+                    .hasMessageNotContaining("secret");
+        });
+    }
+
+    @Test
+    void partThatWasRefusedStaysSoOnceItsTableIsMade() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            long id = open(scene, "mode=merge&delete_column=gone");
+            assertRefused(ErrorCode.UNKNOWN_COLUMN, () -> put(scene, id, "part", MENDED));
+            scene.replace("", "id,a", "k,other");
+
+            assertRefused(ErrorCode.UNKNOWN_COLUMN, () -> put(scene, id, "part", MENDED));
+        });
+    }
+
+    private static void replace(Scene scene, String query, Body body) {
+        scene.call(engine -> engine.builder()
+                .uploads()
+                .replace(TABLE, new Caller("", "nightly"), options(scene, query), body, Encoding.PLAIN));
+    }
+
+    private static long open(Scene scene, String query) {
+        return scene.call(engine -> engine.builder().parts().open(TABLE, new Caller("", "open"), options(scene, query)))
+                .upload();
+    }
+
+    private static long put(Scene scene, long id, String key, String text) {
+        return scene.call(engine ->
+                engine.builder().parts().putPart(TABLE, new Caller("", key), id, 1, body(text), Encoding.PLAIN));
+    }
+
+    private static void purge(Scene scene) {
+        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+    }
+
+    private static UploadOptions options(Scene scene, String query) {
+        return scene.upload(TABLE, query, "id").options();
+    }
+
+    private static Body body(String text) {
+        return Body.of(text.getBytes(UTF_8));
+    }
+
+    private static Body stalling(String start) {
+        Body body = body(start);
+        return () -> body.next()
+                .thenCompose(piece ->
+                        piece.length == 0 ? new CompletableFuture<>() : CompletableFuture.completedFuture(piece));
+    }
+}
