@@ -152,7 +152,9 @@ class UploadsTest extends ApiContract {
 
         http.send("PUT", upload + "/parts/1", "id,email\n1,a\n".getBytes(UTF_8)).ok();
         keyed.send("PUT", upload + "/parts/2", second).fails(400, "invalid_csv");
-        http.with("Idempotency-Key", "again").send("PUT", upload + "/parts/2", second).ok();
+        http.with("Idempotency-Key", "again")
+                .send("PUT", upload + "/parts/2", second)
+                .ok();
 
         assertHas(http.post(upload + "/commit", "{\"parts\":2}").ok(), "{'key':'id','rows':2}");
     }

@@ -82,7 +82,8 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         Remembered was = decode(stored);
         Outcome bare = switch (was.outcome) {
             case Outcome.Refused(Problem problem) -> new Outcome.Refused(problem.withoutTexts());
-            case Outcome.PartRefused part -> new Outcome.PartRefused(part.problem().withoutTexts(), part.read());
+            case Outcome.PartRefused part ->
+                new Outcome.PartRefused(part.problem().withoutTexts(), part.read());
             case Outcome.Ended ended -> ended.withoutRows();
             case Outcome.Opened opened
             when opened.refusal() != null -> opened.refused(opened.refusal().withoutRows());
@@ -111,7 +112,10 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
         if (isFinal()) {
             return replayFor(request);
         }
-        return outcome instanceof Outcome.Opened opened && opened.refusal() != null && isOf(request) && hasMovedOn.test(opened.base())
+        return outcome instanceof Outcome.Opened opened
+                        && opened.refusal() != null
+                        && isOf(request)
+                        && hasMovedOn.test(opened.base())
                 ? opened.refusal()
                 : null;
     }

@@ -36,7 +36,7 @@ final class Salvage {
 
     /**
      * @param known the table at the loss's pointer, from the store or from memory
-     * @param seed for a table that starts anew
+     * @param seed for a table that starts anew, if its pointer has none
      */
     static Draft draft(
             Damage.Loss loss,
@@ -86,6 +86,6 @@ final class Salvage {
         Base.Content content =
                 loss.pointer().get().exists() ? Base.Live.empty(new Schema(List.of("key"), 0)) : Base.NONE.content();
         Base base = new Base(version, version, content, List.of(), version + 1);
-        return new Table(Snapshot.none(seed).numbered(version), base);
+        return new Table(Snapshot.none(loss.pointer().get().seed().orElse(seed)).numbered(version), base);
     }
 }

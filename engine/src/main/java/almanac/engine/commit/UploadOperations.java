@@ -167,7 +167,8 @@ final class UploadOperations {
         draft.readOutcomes(List.of(ownKey, key));
         Remembered own = draft.outcome(ownKey);
         Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
-        Outcome replay = bound == null ? null : bound.replayForUpload(upload.request(), base -> hasMovedOn(upload, base));
+        Outcome replay =
+                bound == null ? null : bound.replayForUpload(upload.request(), base -> hasMovedOn(upload, base));
         if (own != null && own.outcome() instanceof Outcome.Ended ended) {
             return replay != null ? replay : ended;
         }

@@ -105,7 +105,7 @@ public final class History {
     /** Reads the rows of a version, without a pin unless its runs must be rebuilt. {@code read} may be called twice. */
     public <T> T reading(TableName name, long version, Function<Table, T> read) {
         Table stored = at(name, version);
-        if (!paged.has(name, version)) {
+        if (!paged.has(name, stored)) {
             try {
                 return read.apply(stored);
             } catch (RuntimeException e) {
@@ -115,7 +115,7 @@ public final class History {
                 }
             }
         }
-        return unlessExpired(name, version, () -> paged.read(name, version, () -> pin(name, version), read));
+        return unlessExpired(name, version, () -> paged.read(name, stored, () -> pin(name, version), read));
     }
 
     /**

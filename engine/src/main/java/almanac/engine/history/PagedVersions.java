@@ -2,6 +2,7 @@ package almanac.engine.history;
 
 import almanac.engine.TableName;
 import almanac.engine.port.Scheduler;
+import almanac.format.FileRef;
 import almanac.format.Table;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,12 @@ import java.util.function.Supplier;
 final class PagedVersions {
     private static final int MOST_KEPT = 16;
 
-    private record Id(TableName table, long version) {}
+    /** @param base tells the version after a purge from the one before, whose files are erased */
+    private record Id(TableName name, long version, FileRef base) {
+        Id(TableName name, Table stored) {
+            this(name, stored.version(), stored.snapshot().base());
+        }
+    }
 
     private static final class Kept {
         final CompletableFuture<History.Pinned> pinned;
@@ -34,12 +40,12 @@ final class PagedVersions {
         this.idleMillis = idleMillis;
     }
 
-    boolean has(TableName table, long version) {
-        return kept.containsKey(new Id(table, version));
+    boolean has(TableName name, Table stored) {
+        return kept.containsKey(new Id(name, stored));
     }
 
-    <T> T read(TableName table, long version, Supplier<History.Pinned> pin, Function<Table, T> read) {
-        Id id = new Id(table, version);
+    <T> T read(TableName name, Table stored, Supplier<History.Pinned> pin, Function<Table, T> read) {
+        Id id = new Id(name, stored);
         if (!kept.containsKey(id) && kept.size() >= MOST_KEPT) {
             try (History.Pinned pinned = pin.get()) {
                 return read.apply(pinned.table());

@@ -160,25 +160,18 @@ public final class Reads {
 
     /** @param version that of the first page, or null for the latest */
     public RowPage rows(TableName name, @Nullable Long version, @Nullable String cursor, int limit, Charge charge) {
-        long[] place = placeOf(cursor, 4);
+        RowCursor from = cursor == null ? null : RowCursor.parse(cursor);
         return atVersion(
                 name,
-                cursor == null ? version : Long.valueOf(place[0]),
-                table -> new RowPage(
-                        table.version(),
-                        table.schema(),
-                        new RowPages(
-                                        node,
-                                        cursor == null ? table : RowPages.laidOutIn(place[3], table, node.snapshots()),
-                                        limit,
-                                        charge)
-                                .from(place[1], place[2])));
+                from == null ? version : Long.valueOf(from.version()),
+                table -> new RowPage(table.version(), table.schema(), RowPages.read(node, table, from, limit, charge)));
     }
 
     /** The edits that a table holds against its file. All the pages that follow from a first one are of its version. */
     public Page<HeldEdit> heldEdits(
             TableName name, boolean onlyClashes, @Nullable String cursor, int limit, Charge charge) {
-        long[] place = placeOf(cursor, 2);
+        // The version of the page, and then where in it the page starts.
+        long[] place = cursor == null ? new long[2] : Page.numbers(cursor, 2);
         return atVersion(
                 name,
                 cursor == null ? null : place[0],
@@ -200,11 +193,6 @@ public final class Reads {
     /** For each key the row that a lookup at that version would find, or null. */
     public List<@Nullable Map<String, String>> rowsAt(TableName name, long version, List<String> keys, Charge charge) {
         return atVersion(name, version, table -> new KeyedRows(node, name, table, charge).of(keys));
-    }
-
-    /** The version of a page, and then where in it the page starts. */
-    private static long[] placeOf(@Nullable String cursor, int numbers) {
-        return cursor == null ? new long[numbers] : Page.numbers(cursor, numbers);
     }
 
     /** @param version null for the latest */

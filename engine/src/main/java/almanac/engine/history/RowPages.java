@@ -1,9 +1,12 @@
 package almanac.engine.history;
 
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Page;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.Portions;
+import almanac.engine.history.RowCursor.Tally;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.RowFileWindow;
 import almanac.engine.storage.Snapshots;
@@ -24,12 +27,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a page of a table's rows from the store: first what shows of its row files, in their order, then its keyed files. */
 final class RowPages {
 
     /** In a row file, a place is a frame's offset above a row's number in it. */
     private static final int ROW_BITS = 24;
+
+    private static final int SKIPPED_AT_ONCE = 1000;
+
+    /** A page that has skipped for so long ends, though it is empty, so that no request outlasts its client. */
+    private static final int MOST_SKIPPING_READS = 100;
+
+    private record Keyed(long hash, StoredRow row) {}
 
     private record Over(Map<Key, Value> entries, Map<Key, Value> differences) {}
 
@@ -41,8 +52,11 @@ final class RowPages {
     private final long nameBytes;
     private final Portions portions;
     private long bytes;
+    private Tally passed = Tally.NONE;
+    private Tally toSkip = Tally.NONE;
+    private int skippingReads;
 
-    RowPages(Node node, Table table, int limit, Charge charge) {
+    private RowPages(Node node, Table table, int limit, Charge charge) {
         this.portions = new Portions(node.layers(), charge);
         this.node = node;
         this.table = table;
@@ -52,39 +66,83 @@ final class RowPages {
                 table.schema().columns().stream().mapToLong(String::length).sum();
     }
 
-    /** {@code stage} is a row file's number, or one more than the last for the keyed files, where the place is a hash. */
-    Page<Map<String, String>> from(long firstStage, long firstPlace) {
-        if (firstStage < 0 || firstStage > rowFiles.size()) {
+    /** The page at a cursor, or the first. */
+    static Page<Map<String, String>> read(
+            Node node, Table table, @Nullable RowCursor cursor, int limit, Charge charge) {
+        long ownId = table.base().file().rowSet().id();
+        RowCursor from = cursor == null ? RowCursor.start(table.version(), ownId, Tally.NONE) : cursor;
+        Table earlier = laidOutIn(from.rowSetId(), table, node.snapshots());
+        return earlier != null
+                ? new RowPages(node, earlier, limit, charge).from(from)
+                : new RowPages(node, table, limit, charge).from(from.startingOverIn(ownId));
+    }
+
+    private Page<Map<String, String>> from(RowCursor start) {
+        if (start.stage() < 0 || start.stage() > rowFiles.size()) {
             throw Page.badCursor();
         }
-        long place = firstPlace;
-        for (int stage = (int) firstStage; stage < rowFiles.size(); stage += place == 0 ? 1 : 0) {
+        passed = start.passed();
+        toSkip = start.toSkip();
+        long place = start.place();
+        for (int stage = (int) start.stage(); stage < rowFiles.size(); stage += place == 0 ? 1 : 0) {
             if (isFull()) {
-                return new Page<>(rows, cursor(stage, place));
+                return pageUpTo(stage, place);
             }
             place = addFrame(rowFiles.get(stage), place);
         }
-        Page<Map<String, String>> rest = Scans.page(
-                node,
-                table.layers(),
-                table.hash(),
-                place,
-                isFull() ? 0 : limit - rows.size(),
-                MergeCursor::nextRow,
-                at -> new StoredRow(table.schema(), at.key().text(), at.cells()),
-                hash -> cursor(rowFiles.size(), hash));
-        rows.addAll(rest.items());
-        return new Page<>(rows, rest.next());
+        do {
+            skippingReads += isSkipping() ? 1 : 0;
+            Page<Keyed> rest = Scans.page(
+                    node,
+                    table.layers(),
+                    table.hash(),
+                    place,
+                    isFull() ? 0 : limit - rows.size(),
+                    MergeCursor::nextRow,
+                    at -> new Keyed(
+                            at.hash(), new StoredRow(table.schema(), at.key().text(), at.cells())),
+                    Page::cursor);
+            rest.items().stream().filter(row -> pass(row.hash())).forEach(row -> rows.add(row.row()));
+            if (rest.next() == null) {
+                if (isSkipping()) {
+                    throw reordered();
+                }
+                return new Page<>(rows, null);
+            }
+            place = Page.numbers(rest.next(), 1)[0];
+        } while (rows.isEmpty() && !isFull());
+        return pageUpTo(rowFiles.size(), place);
     }
 
-    /** A place means something only in one set of row files, and a fold brings another under the same version. */
-    private String cursor(long stage, long place) {
-        return Page.cursor(
-                table.version(), stage, place, table.base().file().rowSet().id());
+    private Page<Map<String, String>> pageUpTo(long stage, long place) {
+        long rowSetId = table.base().file().rowSet().id();
+        return new Page<>(rows, new RowCursor(table.version(), stage, place, rowSetId, passed, toSkip).text());
     }
 
-    /** The table with its file as it lay when a listing began, in the row set with that id. */
-    static Table laidOutIn(long rowSetId, Table table, Snapshots snapshots) {
+    /** Counts a row, and returns whether the listing has yet to give it. */
+    private boolean pass(long hash) {
+        passed = passed.plus(1, hash);
+        if (!isSkipping()) {
+            return true;
+        }
+        toSkip = toSkip.plus(-1, -hash);
+        if (!isSkipping() && toSkip.sum() != 0) {
+            throw reordered();
+        }
+        return false;
+    }
+
+    private boolean isSkipping() {
+        return toSkip.rows() > 0;
+    }
+
+    private static AlmanacException reordered() {
+        return ErrorCode.VERSION_EXPIRED.because("The table's rows were written anew in another order, and the files"
+                + " that this listing was reading are gone. Start again without a cursor.");
+    }
+
+    /** The table with its file as it lay in the row set with that id, if the history still has that. */
+    private static @Nullable Table laidOutIn(long rowSetId, Table table, Snapshots snapshots) {
         if (table.base().file().rowSet().id() == rowSetId) {
             return table;
         }
@@ -98,7 +156,7 @@ final class RowPages {
                 return earlier;
             }
         }
-        throw History.expired();
+        return null;
     }
 
     /** Returns the place of the next row, or 0 at the file's end. */
@@ -114,7 +172,9 @@ final class RowPages {
         int row = (int) place & (1 << ROW_BITS) - 1;
         while (row < batch.count() && !isFull()) {
             int from = row;
-            List<Key> keys = IntStream.range(from, Math.min(batch.count(), from + limit - rows.size() + 16))
+            int wanted = isSkipping() ? SKIPPED_AT_ONCE : limit - rows.size() + 16;
+            skippingReads += isSkipping() ? 1 : 0;
+            List<Key> keys = IntStream.range(from, Math.min(batch.count(), from + wanted))
                     .mapToObj(index -> new Key(batch.hashes()[index], batch.key(index)))
                     .toList();
             var over = portions.next(
@@ -128,7 +188,7 @@ final class RowPages {
                         batch.at(row).value(),
                         over.rows().entries().get(key),
                         over.rows().differences().containsKey(key));
-                if (cells != null) {
+                if (cells != null && pass(key.hash())) {
                     rows.add(new StoredRow(table.schema(), key.text(), cells));
                     bytes += nameBytes + key.bytes().length + cells.length;
                 }
@@ -138,6 +198,6 @@ final class RowPages {
     }
 
     private boolean isFull() {
-        return rows.size() >= limit || bytes > PageCost.PAGE_BYTES;
+        return rows.size() >= limit || bytes > PageCost.PAGE_BYTES || skippingReads > MOST_SKIPPING_READS;
     }
 }

@@ -51,7 +51,8 @@ public record Replacement(
 
     /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
     public Replacement from(@Nullable Merged merge, long erasedRows) {
-        return new Replacement(schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge);
+        return new Replacement(
+                schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge);
     }
 
     /** Against the previous file, if the two were compared. */

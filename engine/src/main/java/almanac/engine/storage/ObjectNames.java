@@ -40,10 +40,12 @@ public final class ObjectNames {
     /**
      * The name under which a segment is saved again, once some of it is erased. It sorts after those before it. It lies beside
      * them, since an S3 server that keeps a tree of files can't hold both {@code a} and {@code a/b}.
+     *
+     * @param least its number is at least this
      */
-    public static String nextForm(String segment) {
+    public static String nextForm(String segment, long least) {
         String first = segment(owner(segment));
-        return first + FORM + Ids.text(segment.equals(first) ? 1 : sequence(segment) + 1);
+        return first + FORM + Ids.text(Math.max(least, segment.equals(first) ? 1 : sequence(segment) + 1));
     }
 
     /** Whether it is a later form as version 1 named it, under the segment's first name. */

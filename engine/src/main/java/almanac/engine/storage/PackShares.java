@@ -55,7 +55,19 @@ public final class PackShares {
         return changed;
     }
 
-    /** Whether a segment has these bytes at a position, apart from the shares that were erased in either. */
+    /** A copy of a segment, with a pack in the gap that was left for it. */
+    public static byte[] filled(byte[] segment, int position, byte[] pack) {
+        byte[] filled = Arrays.copyOf(segment, Math.max(segment.length, position + pack.length));
+        if (!holds(segment, position, pack)) {
+            if (!isZero(filled, position, position + pack.length)) {
+                throw new IllegalStateException("the segment has another pack at " + position);
+            }
+            System.arraycopy(pack, 0, filled, position, pack.length);
+        }
+        return filled;
+    }
+
+    /** Whether a segment has these bytes at a position, apart from the shares that were erased in either, and their gaps. */
     public static boolean holds(byte[] segment, int position, byte[] bytes) {
         if (position + bytes.length > segment.length) {
             return false;
@@ -64,10 +76,16 @@ public final class PackShares {
             return true;
         }
         byte[] theirs = Arrays.copyOfRange(segment, position, position + bytes.length);
+        int gapEnd = bytes.length;
         for (Share share : of(bytes)) {
+            Arrays.fill(theirs, share.end() + TRAILER_BYTES, gapEnd, (byte) 0);
+            gapEnd = share.start();
             if (isZero(theirs, share.start(), share.end()) || isZero(bytes, share.start(), share.end())) {
                 System.arraycopy(bytes, share.start(), theirs, share.start(), share.end() - share.start());
             }
+        }
+        if (isZero(bytes, 0, gapEnd)) {
+            Arrays.fill(theirs, 0, gapEnd, (byte) 0);
         }
         return Arrays.equals(theirs, bytes);
     }

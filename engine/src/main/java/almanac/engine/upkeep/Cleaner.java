@@ -185,10 +185,11 @@ public final class Cleaner {
             boolean othersAreGone) {
         long oldestUnfolded = folder.due(packs).stream().reduce(Long.MAX_VALUE, Math::min);
         eraser.dropSuperseded(segments);
+        boolean packsAreGone = eraser.eraseLeftOut(erasures, folder.leftOut(packs));
         eraser.eraseShares(
                 erasures,
                 segments,
-                othersAreGone ? oldestUnfolded : 0,
+                othersAreGone && packsAreGone ? oldestUnfolded : 0,
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         eraser.forget(erasures, horizon);
     }

@@ -15,12 +15,14 @@ import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
 import almanac.engine.task.Tasks;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -99,11 +101,11 @@ final class Eraser {
             pass = open;
         }
         isMidway = false;
-        Map<Long, Long> revisions = new HashMap<>();
-        pass.forEach(
-                erasure -> revisions.merge(erasure.get().tag(), erasure.get().revision(), Math::max));
+        PackShares.Choice choice = sharesOf(pass);
+        // A put that was given up on may still land. It must not take the name of a form in which more is erased.
+        long leastForm = generations(pass).stream().reduce(0L, Math::max);
         // A claim is numbered by the revision that opened it.
-        long lastClaim = revisions.values().stream().reduce(0L, Math::max);
+        long lastClaim = pass.stream().map(erasure -> erasure.get().revision()).reduce(0L, Math::max);
         List<Long> due = segments.keySet().stream()
                 .filter(claim -> claim <= lastClaim && !passed.contains(claim))
                 .toList();
@@ -112,7 +114,7 @@ final class Eraser {
             isMidway |= scheduler.monotonicMillis() >= untilMillis;
             if (!isMidway) {
                 scheduler.troubles().attempt("erase purged rows", ObjectNames.segment(claim), () -> {
-                    if (erase(claim, (tag, revision) -> revision < revisions.getOrDefault(tag, 0L))) {
+                    if (erase(claim, choice, leastForm)) {
                         passed.add(claim);
                     }
                 });
@@ -131,13 +133,42 @@ final class Eraser {
         }
     }
 
+    /**
+     * Erases shares of packs that their segments lack. Another table may name the rest of one, so that moves into the segment.
+     * Erasures that are done count too, since a pack's put may land after them.
+     *
+     * @return whether no such share is left
+     */
+    boolean eraseLeftOut(List<Versioned<Erasure>> erasures, List<Listed> packs) {
+        PackShares.Choice choice = sharesOf(erasures);
+        boolean areGone = true;
+        for (Listed pack : packs) {
+            byte[] stored = erasures.isEmpty() ? null : read(pack);
+            byte[] bytes = stored == null ? new byte[0] : stored.clone();
+            if (PackShares.erase(bytes, choice)) {
+                int position = Folder.position(pack);
+                byte[] saved = saveAgain(
+                        ObjectNames.owner(pack.name()), 0, segment -> PackShares.filled(segment, position, bytes));
+                if (saved != null && PackShares.holds(saved, position, bytes)) {
+                    scheduler.await(store.delete(List.of(pack.name())));
+                } else {
+                    areGone = false;
+                }
+            }
+        }
+        return areGone;
+    }
+
     /** Deletes the earlier forms of segments, as when a store node has brought one back, and moves nested ones. */
     void dropSuperseded(Map<Long, List<Listed>> segments) {
         segments.forEach((claim, forms) -> {
             if (forms.size() > 1 || ObjectNames.isNestedForm(forms.getLast().name())) {
                 scheduler
                         .troubles()
-                        .attempt("erase purged rows", ObjectNames.segment(claim), () -> erase(claim, (_, _) -> false));
+                        .attempt(
+                                "erase purged rows",
+                                ObjectNames.segment(claim),
+                                () -> erase(claim, (_, _) -> false, 0));
             }
         });
     }
@@ -157,7 +188,21 @@ final class Eraser {
     }
 
     /** Returns whether the segment is left in one form, without these shares. Another cleaner may get in the way. */
-    private boolean erase(long claim, PackShares.Choice choice) {
+    private boolean erase(long claim, PackShares.Choice choice, long leastForm) {
+        byte[] saved = saveAgain(claim, leastForm, segment -> {
+            byte[] erased = segment.clone();
+            PackShares.erase(erased, choice);
+            return erased;
+        });
+        return saved != null && !scheduler.await(scheduler.compute(() -> PackShares.erase(saved.clone(), choice)));
+    }
+
+    /**
+     * Saves a segment's next form, unless that would be the same, and deletes the earlier ones.
+     *
+     * @return its latest form, which is empty if it has none, or null if that can't be read back
+     */
+    private byte @Nullable [] saveAgain(long claim, long leastForm, UnaryOperator<byte[]> change) {
         List<Listed> older = new ArrayList<>(
                 Listings.byOwner(scheduler, store, ObjectNames.segment(claim)).getOrDefault(claim, List.of()));
         byte[] content = null;
@@ -168,25 +213,26 @@ final class Eraser {
             }
         }
         if (content == null) {
-            return true;
+            return new byte[0];
         }
-        byte[] erased = content.clone();
+        byte[] latest = content;
+        byte[] changed = scheduler.await(scheduler.compute(() -> change.apply(latest)));
         String name = older.getLast().name();
-        if (scheduler.await(scheduler.compute(() -> PackShares.erase(erased, choice)))
-                || ObjectNames.isNestedForm(name)) {
-            name = ObjectNames.nextForm(name);
+        boolean isSame = scheduler.await(scheduler.compute(() -> Arrays.equals(changed, latest)));
+        if (!isSame || ObjectNames.isNestedForm(name)) {
+            name = ObjectNames.nextForm(name, leastForm);
         } else {
             older.removeLast();
         }
         if (older.isEmpty()) {
-            return true;
+            return latest;
         }
         // One that is only listed may be on one replica. And where the name was taken, the other content may have
         // stayed.
-        scheduler.await(store.put(name, erased, ObjectStore.Lane.BULK));
-        byte[] saved = read(new Listed(name, erased.length));
+        scheduler.await(store.put(name, changed, ObjectStore.Lane.BULK));
+        byte[] saved = read(new Listed(name, changed.length));
         if (saved == null) {
-            return false;
+            return null;
         }
         for (Listed form : older) {
             byte[] bytes = read(form);
@@ -194,7 +240,14 @@ final class Eraser {
                 scheduler.await(store.delete(List.of(form.name())));
             }
         }
-        return !scheduler.await(scheduler.compute(() -> PackShares.erase(saved.clone(), choice)));
+        return saved;
+    }
+
+    private static PackShares.Choice sharesOf(List<Versioned<Erasure>> erasures) {
+        Map<Long, Long> revisions = new HashMap<>();
+        erasures.forEach(
+                erasure -> revisions.merge(erasure.get().tag(), erasure.get().revision(), Math::max));
+        return (tag, revision) -> revision < revisions.getOrDefault(tag, 0L);
     }
 
     private static Set<Long> generations(List<Versioned<Erasure>> erasures) {

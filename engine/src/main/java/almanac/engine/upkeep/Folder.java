@@ -16,14 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. A pack is deleted only
- * once its bytes have been read back from the saved segment. Any other pack stays, and is swept with the segment.
+ * once its bytes have been read back from the saved segment. Any other pack stays, and is swept with the segment,
+ * unless the {@link Eraser} needs it gone.
  */
 final class Folder {
     private static final int READS_AT_ONCE = 64;
 
     private final Node node;
 
-    /** The packs that their segment was seen to lack. A segment never changes, so they need no second look. */
+    /** The packs that their segment was seen to lack. They need no second look. */
     private final Set<Listed> leftOut = new HashSet<>();
 
     Folder(Node node) {
@@ -36,6 +37,14 @@ final class Folder {
         return packs.entrySet().stream()
                 .filter(claim -> !leftOut.containsAll(claim.getValue()))
                 .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Of a listing of all packs, those that their segments lack. */
+    List<Listed> leftOut(Map<Long, List<Listed>> packs) {
+        return packs.values().stream()
+                .flatMap(List::stream)
+                .filter(leftOut::contains)
                 .toList();
     }
 
@@ -95,7 +104,7 @@ final class Folder {
         return segment;
     }
 
-    private static int position(Listed pack) {
+    static int position(Listed pack) {
         return Math.toIntExact(ObjectNames.sequence(pack.name()));
     }
 

@@ -114,7 +114,13 @@ record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
     }
 
     private static FileLayer changed(FileLayer was, List<Run> differences, long moreRows) {
-        return new FileLayer(FileSet.EMPTY, RowSet.EMPTY, differences, was.rows() + moreRows, was.endsWithLineBreak(), was.erasedRows() - moreRows)
+        return new FileLayer(
+                        FileSet.EMPTY,
+                        RowSet.EMPTY,
+                        differences,
+                        was.rows() + moreRows,
+                        was.endsWithLineBreak(),
+                        was.erasedRows() - moreRows)
                 .over(was);
     }
 

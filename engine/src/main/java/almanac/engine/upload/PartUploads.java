@@ -96,12 +96,15 @@ public final class PartUploads {
                     outcome = savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
                 }
             } catch (AlmanacException e) {
-                outcome = e.code().isRefusal() && caller.isKeyOwn() ? refuse(table, request, e.problem(), counted.soFar()) : null;
+                outcome = e.code().isRefusal() && caller.isKeyOwn()
+                        ? refuse(table, request, e.problem(), counted.soFar())
+                        : null;
                 if (outcome == null) {
                     throw e;
                 }
             }
-            if (outcome instanceof Outcome.PartRefused(Problem problem, Outcome.BytesRead read) && counted.repeats(read)) {
+            if (outcome instanceof Outcome.PartRefused(Problem problem, Outcome.BytesRead read)
+                    && counted.repeats(read)) {
                 throw new AlmanacException(problem);
             }
             if (outcome instanceof Outcome.PartSaved saved && summed.is(saved)) {
@@ -125,7 +128,11 @@ public final class PartUploads {
             return earlier;
         }
         Outcome outcome = keyed.once(table, request, _ -> new Outcome.PartRefused(problem, read));
-        return outcome instanceof Outcome.PartRefused first && first.read().equals(read) && first.problem().code() == problem.code() ? null : outcome;
+        return outcome instanceof Outcome.PartRefused first
+                        && first.read().equals(read)
+                        && first.problem().code() == problem.code()
+                ? null
+                : outcome;
     }
 
     private Outcome savePart(

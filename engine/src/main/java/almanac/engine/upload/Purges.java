@@ -20,6 +20,7 @@ import almanac.engine.serve.Staging;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectWriter;
+import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
 import almanac.format.FileLayer;
 import almanac.format.Run;
@@ -96,7 +97,7 @@ public final class Purges {
         DeletedRows deleted = first.in(
                 first.file().differences().isEmpty()
                         ? kept(name, first.file())
-                        : log.folds().rewrite(name, table, first.file(), claim));
+                        : rewritten(name, table, first.file(), claim, objects));
         Staging staging = new Staging(node, name, claim.guard());
         for (int round = 0; round < ROUNDS && deleted != null; round++) {
             runs.edits().stream().map(Run::files).forEach(staging::add);
@@ -131,6 +132,24 @@ public final class Purges {
             runs = next;
         }
         return new Outcome.Fenced();
+    }
+
+    /**
+     * A listing gives the rows of differences last. They stay differences, though the new row files have them too, so that
+     * one which is under way finds its rows in the same order.
+     */
+    private FileLayer rewritten(TableName name, Table table, FileLayer file, Claims.Held claim, ObjectWriter objects) {
+        FileLayer folded = log.folds().rewrite(name, table, file, claim);
+        if (folded.rowSet().isEmpty()) {
+            return folded;
+        }
+        Run changed = Compactor.merge(
+                node,
+                FileLayer.layersOf(file.differences()),
+                table.hash(),
+                () -> objects,
+                (_, _) -> at -> !at.value().kind().deletes());
+        return changed.isEmpty() ? folded : folded.withDifferences(List.of(changed));
     }
 
     /**

@@ -243,7 +243,8 @@ public record Upload(
                 merged != null ? merged.keys() : replacement.file().rows());
         if (guardsShrink()) {
             FileLayer previous = current.base().file();
-            FileGuards.checkShrink(previous.rowsAsSent(), previous.endsWithLineBreak(), replacement.file(), merged != null);
+            FileGuards.checkShrink(
+                    previous.rowsAsSent(), previous.endsWithLineBreak(), replacement.file(), merged != null);
         }
     }
 

@@ -70,6 +70,6 @@ public record UploadResult(
                 schema,
                 rebased.report().runs(),
                 rebased.report().rest(rebased.terms()),
- null);
+                null);
     }
 }

@@ -2,15 +2,21 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
 import almanac.engine.Ids;
+import almanac.engine.Settings;
 import almanac.engine.TableName;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.commit.Edit;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
+import almanac.format.Cells;
+import almanac.format.PurgedNotes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +116,150 @@ class ErasedBytesTest {
 
             assertThat(scene.cluster.objects.names("base/")).isNotEmpty().isEqualTo(kept);
         });
+    }
+
+    /** A pack of this table's and another's edits was missed when its claim was folded, as if its put had come late. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void packThatItsSegmentLacksIsErased(boolean comesAfterTheErasure) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.send(scene.upload(OTHER, "", file(2, "1")));
+            List<String> earlier = scene.cluster.objects.names(ObjectNames.PACKS);
+            scene.put("gone", "a=secret");
+            String late = scene.cluster.objects.names(ObjectNames.PACKS).stream()
+                    .filter(name -> !earlier.contains(name))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] content = scene.cluster.objects.saved(late);
+            scene.delete("gone");
+            long version = scene.send(scene.edit(OTHER, Edit.Op.PUT, "k0", "a=2"));
+            scene.put("kept", "a=1");
+            purge(scene, "purge");
+            ObjectStore store = scene.front.engine.node().store();
+            scene.outside.await(store.delete(List.of(late)));
+            if (comesAfterTheErasure) {
+                awaitDone(scene);
+            } else {
+                awaitSegment(scene);
+            }
+            scene.outside.await(store.put(late, content, ObjectStore.Lane.BULK));
+            assertThat(holding(scene, "secret")).contains(late);
+
+            awaitDone(scene);
+            scene.outside.sleep(comesAfterTheErasure ? MINUTES : 0);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(scene.cluster.objects.names(ObjectNames.segment(ObjectNames.owner(late))))
+                    .hasSize(1);
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
+            scene.call(
+                    engine -> engine.builder().uploads().restore(OTHER, new Caller("", "back"), version, null, null));
+        });
+    }
+
+    /** A bucket gives a name to the put that lands last. */
+    @Test
+    void latePutOfAnEarlierErasureBringsNothingBack() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.send(scene.upload(OTHER, "", "id,a", "k,secret"));
+            scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
+            String first = awaitSegment(scene);
+            byte[] unerased = scene.cluster.objects.saved(first);
+            purge(scene, "purge");
+            awaitDone(scene);
+            String late = scene.cluster.objects.names(first).getFirst();
+            byte[] content = scene.cluster.objects.saved(late);
+            // As things would be if that put were still on its way.
+            ObjectStore store = scene.front.engine.node().store();
+            scene.outside.await(store.put(first, unerased, ObjectStore.Lane.BULK));
+            scene.outside.await(store.delete(List.of(late)));
+            scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", "purge")));
+            scene.cluster.within(
+                    MINUTES,
+                    "the other erasure is done",
+                    () -> scene.cluster
+                            .pointers
+                            .get(Erasure.FAMILY, OTHER.toString())
+                            .isDone());
+            assertThat(holding(scene, "secret")).isEmpty();
+
+            scene.outside.await(store.delete(List.of(late)));
+            scene.outside.await(store.put(late, content, ObjectStore.Lane.BULK));
+            scene.outside.sleep(MINUTES);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    /** A rotation of the cluster's secret, or a recovery, gives new tables another seed. */
+    @Test
+    void tableThatLostItsSnapshotIsErasedThoughTheClustersSeedHasChanged() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            scene.put("other", "a=1");
+            scene.cluster.objects.lose(
+                    scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).snapshot());
+            Settings was = scene.cluster.settings;
+            scene.cluster.settings = new Settings(
+                    was.seed() + 1,
+                    was.historyMillis(),
+                    was.idempotencyMillis(),
+                    was.uploadIdleMillis(),
+                    was.pastUploads(),
+                    was.cacheBytes(),
+                    was.sizes(),
+                    was.tenantLimits(),
+                    was.defaultCopies(),
+                    was.defaultOnClash());
+            restartAll(scene);
+            scene.drop();
+            assertThat(holding(scene, "secret")).isNotEmpty();
+
+            purge(scene, "purge");
+            awaitDone(scene);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    /** The ways that docs/guides.md gives. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fingerprintOfAnErasedCellStaysUntilItsKeyIsClearedOrItsDeletionSettles(boolean isCleared) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            String print = new String(PurgedNotes.fingerprints(Cells.encode(List.of("secret")), 1), ISO_8859_1);
+            scene.replace("", "id,a", "k,1", "gone,secret");
+            scene.delete("gone");
+            purge(scene, "first");
+            awaitDone(scene);
+            assertThat(holding(scene, print)).isNotEmpty();
+
+            if (isCleared) {
+                scene.send(scene.edit(TABLE, Edit.Op.CLEAR, "gone"));
+            } else {
+                scene.call(engine -> engine.tables()
+                        .configure(TABLE, new Caller("", "settle"), null, null, new EditPolicy(null, 0.0, null)));
+                scene.replace("", "id,a", "k,2");
+                scene.replace("", "id,a", "k,3");
+            }
+            purge(scene, "second");
+            awaitDone(scene);
+
+            assertThat(holding(scene, print)).isEmpty();
+        });
+    }
+
+    private static List<String> holding(Scene scene, String text) {
+        return scene.cluster.objects.names("").stream()
+                .filter(name -> new String(scene.cluster.objects.saved(name), ISO_8859_1).contains(text))
+                .toList();
     }
 
     private static String awaitSegment(Scene scene) {

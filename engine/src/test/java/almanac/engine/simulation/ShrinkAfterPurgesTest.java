@@ -21,7 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShrinkAfterPurgesTest {
     @ParameterizedTest
     @CsvSource({
-        "false,nothing", "true,nothing", "false,purge", "true,purge", "true,forget", "true,undo", "false,merge", "true,merge"
+        "false,nothing",
+        "true,nothing",
+        "false,purge",
+        "true,purge",
+        "true,forget",
+        "true,undo",
+        "false,merge",
+        "true,merge"
     })
     void fileIsJudgedAsWithoutThePurge(boolean isLarge, String then) {
         play(isLarge, scene -> {

@@ -1,0 +1,164 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.Page;
+import almanac.engine.catalog.Erasure;
+import almanac.engine.commit.Edit;
+import almanac.engine.history.History;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.reference.KnownBug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A purge makes no version, so a listing of the current one goes on. */
+class ListingsAcrossPurgesTest {
+    private static final String VALUE = "x".repeat(40);
+    private static final int ROWS = 1000;
+
+    /** The last dozen rows are in keyed files. */
+    @ParameterizedTest
+    @CsvSource({"false,1,7", "false,5,100", "true,1,7", "true,5,100", "true,330,3"})
+    void everyRowComesOnce(boolean hasDifferences, int pagesBefore, int limit) {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(ROWS, VALUE));
+            if (hasDifferences) {
+                scene.replace("mode=merge", "id,a", "k1,merged", "k2,merged", "k400,merged", "k900,merged", "new,1");
+            }
+            scene.patch("k3", "a=patched");
+            IntStream.range(0, 10).forEach(row -> scene.put("put" + row, "a=1"));
+            List.of("k0", "k2", "k300", "k999").forEach(scene::delete);
+            Listing listing = new Listing(scene, limit).read(pagesBefore);
+
+            purge(scene, "first");
+            listing.read(1);
+            purge(scene, "second");
+            awaitErased(scene, () -> {});
+
+            assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(scene.rows());
+        });
+    }
+
+    @Test
+    void listingOfAnEarlierVersionEnds() {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(ROWS, VALUE));
+            Listing listing = new Listing(scene, 10).read(1);
+            scene.delete("k500");
+
+            purge(scene, "purge");
+
+            Scene.assertRefused(ErrorCode.VERSION_EXPIRED, listing::rest);
+        });
+    }
+
+    @Test
+    void listingWhoseRowsComeInAnotherOrderNowGetsNoWrongPage() {
+        Scene.aged(scene -> Scene.assertRefused(ErrorCode.VERSION_EXPIRED, acrossShrinking(scene)::rest));
+    }
+
+    @Test
+    @KnownBug("listing-across-a-reordering-purge")
+    void listingGoesOnThoughThePurgeMakesItsTableASmallOne() {
+        Scene.aged(scene -> assertThatCode(acrossShrinking(scene)::rest).doesNotThrowAnyException());
+    }
+
+    @Test
+    void versionThatWasKeptForAReaderIsNotReadFromErasedFiles() {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(ROWS, VALUE));
+            long version = scene.delete("k0");
+            scene.rows();
+            History history = new History(scene.front.engine.node());
+            AtomicBoolean isFirst = new AtomicBoolean(true);
+            Runnable read = () -> scene.call(engine -> history.reading(TABLE, version, table -> {
+                if (isFirst.getAndSet(false)) {
+                    throw new MissingObjectException("a run that a merge has just replaced");
+                }
+                table.files()
+                        .forEach(file ->
+                                engine.node().await(engine.node().files().readOnce(file, Lane.PROMPT)));
+                return table;
+            }));
+            read.run();
+
+            purge(scene, "purge");
+
+            assertThatCode(() -> awaitErased(scene, read)).doesNotThrowAnyException();
+        });
+    }
+
+    private static Listing acrossShrinking(Scene scene) {
+        scene.auditor.stop();
+        scene.replace("", file(ROWS, VALUE));
+        List<Edit> deletions = IntStream.range(30, ROWS)
+                .mapToObj(row -> Edit.of(Edit.Op.DELETE, "k" + row, Map.of()))
+                .toList();
+        scene.call(engine -> Scene.edit(engine, TABLE, new Caller("", "delete"), deletions));
+        Listing listing = new Listing(scene, 10).read(1);
+        purge(scene, "purge");
+        return listing;
+    }
+
+    private static void purge(Scene scene, String key) {
+        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", key)));
+    }
+
+    private static void awaitErased(Scene scene, Runnable meanwhile) {
+        for (int second = 0;
+                !scene.cluster.pointers.get(Erasure.FAMILY, TABLE.toString()).isDone();
+                second++) {
+            assertThat(second).as("seconds until the erasure is done").isLessThan(600);
+            scene.outside.sleep(1000);
+            meanwhile.run();
+        }
+    }
+
+    private static final class Listing {
+        private final Scene scene;
+        private final int limit;
+        private final List<String> rows = new ArrayList<>();
+        private String cursor;
+        private boolean ended;
+
+        Listing(Scene scene, int limit) {
+            this.scene = scene;
+            this.limit = limit;
+        }
+
+        Listing read(int pages) {
+            for (int count = 0; count < pages && !ended; count++) {
+                Page<Map<String, String>> page = scene.call(engine -> {
+                    try (var charge = engine.budget().open("test")) {
+                        return engine.reads().rows(TABLE, cursor, limit, charge).rows();
+                    }
+                });
+                assertThat(page.items()).hasSizeLessThanOrEqualTo(limit);
+                page.items().forEach(row -> rows.add(String.join(",", row.values())));
+                cursor = page.next();
+                ended = cursor == null;
+            }
+            return this;
+        }
+
+        /** Reads to the end, and returns all its rows. */
+        List<String> rest() {
+            return read(Integer.MAX_VALUE).rows;
+        }
+    }
+}
