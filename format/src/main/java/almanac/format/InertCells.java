@@ -1,6 +1,8 @@
 package almanac.format;
 
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Makes text safe to open in a spreadsheet, with an apostrophe before whatever it could run as a formula. Quotes don't
@@ -15,6 +17,8 @@ public final class InertCells {
     private static final Pattern SIGNED_NUMBER = Pattern.compile(" *[-+](\\d++(\\.\\d++)?|\\.\\d++)([eE][-+]?\\d++)?");
 
     private static final Pattern GUARD = Pattern.compile("'(?=[" + Pattern.quote(FORMULA_STARTS) + "])");
+
+    private static final int MOST_TOLD_APART = 4;
 
     private InertCells() {}
 
@@ -63,6 +67,22 @@ public final class InertCells {
     /** The text without any apostrophe that {@link #of} may have added. */
     public static String bare(String text) {
         return GUARD.matcher(text).replaceAll("");
+    }
+
+    /** The text without some, all or none of those apostrophes, the barest first. Past a few, only all or none. */
+    public static List<String> partlyBare(String text) {
+        String[] pieces = GUARD.split(text, -1);
+        if (pieces.length - 1 > MOST_TOLD_APART) {
+            return List.of(bare(text), text);
+        }
+        List<String> texts = List.of(pieces[0]);
+        for (int next = 1; next < pieces.length; next++) {
+            String piece = pieces[next];
+            texts = texts.stream()
+                    .flatMap(start -> Stream.of(start + piece, start + "'" + piece))
+                    .toList();
+        }
+        return texts;
     }
 
     private static boolean mayBeSkipped(int character) {

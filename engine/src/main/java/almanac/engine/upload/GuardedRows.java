@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param file has the same columns and key
  */
 record GuardedRows(TableView version, TableView file) {
+    private static final int MOST_SPELLINGS = 64;
+
     /** Whether a key that only the file has stands for one that only the version has. */
     boolean standsForAnother(byte[] key) {
-        byte[] bare = respelled(key, (cell, _) -> InertCells.bare(cell));
-        return bare != null
-                && Arrays.equals(key, respelled(bare, InertCells::of))
-                && rowOf(version, bare) != null
-                && rowOf(file, bare) == null;
+        byte[] exported = exportedKey(key);
+        return exported != null && Arrays.equals(key, returnedKey(exported));
     }
 
     /** The file's row as its user meant it, given the version's and the one that the file has under the same key. */
@@ -56,27 +55,58 @@ record GuardedRows(TableView version, TableView file) {
     }
 
     private byte @Nullable [] underGuardedKey(byte[] key) {
-        byte[] guarded = respelled(key, InertCells::of);
-        return guarded != null
-                        && Arrays.equals(key, respelled(guarded, (cell, _) -> InertCells.bare(cell)))
-                        && rowOf(version, guarded) == null
-                ? rowOf(file, guarded)
-                : null;
+        byte[] returned = returnedKey(key);
+        return returned != null && Arrays.equals(key, exportedKey(returned)) ? rowOf(file, returned) : null;
     }
 
-    /** Null if that is no other key. The spelling gets each of the key's cells, and whether it runs on. */
-    private byte @Nullable [] respelled(byte[] key, BiFunction<String, Boolean, String> spelling) {
+    /** The first key that only the file has, and that is this one with some of the export's apostrophes. */
+    private byte @Nullable [] returnedKey(byte[] exported) {
+        return firstSpelling(
+                exported,
+                file,
+                version,
+                (cell, runsOn) -> InertCells.partlyBare(InertCells.of(cell, runsOn)).reversed().stream()
+                        .filter(text -> InertCells.standsFor(text, cell, runsOn)));
+    }
+
+    /** The first key that only the version has, and that may have come back as this one. */
+    private byte @Nullable [] exportedKey(byte[] returned) {
+        return firstSpelling(
+                returned,
+                version,
+                file,
+                (text, runsOn) ->
+                        InertCells.partlyBare(text).stream().filter(cell -> InertCells.standsFor(text, cell, runsOn)));
+    }
+
+    /** The spellings get each of the key's cells, and whether it runs on. */
+    private byte @Nullable [] firstSpelling(
+            byte[] key, TableView having, TableView lacking, BiFunction<String, Boolean, Stream<String>> spellings) {
         KeyKind kind = version.schema().kind();
         List<String> names = version.schema().key();
         String text = new String(key, UTF_8);
         List<String> cells = kind == null ? List.of(text) : kind.cellsOf(text);
-        List<String> spelled = IntStream.range(0, cells.size())
-                .mapToObj(at -> spelling.apply(cells.get(at), runsOn(names.get(at))))
-                .toList();
-        if (spelled.equals(cells)) {
-            return null;
+        List<List<String>> keys = List.of(List.of());
+        for (int at = 0; at < cells.size(); at++) {
+            List<String> own =
+                    spellings.apply(cells.get(at), runsOn(names.get(at))).toList();
+            keys = keys.stream()
+                    .flatMap(start -> own.stream()
+                            .map(cell -> Stream.concat(start.stream(), Stream.of(cell))
+                                    .toList()))
+                    .limit(MOST_SPELLINGS)
+                    .toList();
         }
-        return kind == null ? spelled.getFirst().getBytes(UTF_8) : kind.stored(spelled);
+        for (List<String> spelled : keys) {
+            byte[] other = kind == null ? spelled.getFirst().getBytes(UTF_8) : kind.stored(spelled);
+            if (other != null
+                    && !spelled.equals(cells)
+                    && rowOf(having, other) != null
+                    && rowOf(lacking, other) == null) {
+                return other;
+            }
+        }
+        return null;
     }
 
     private boolean runsOn(String column) {

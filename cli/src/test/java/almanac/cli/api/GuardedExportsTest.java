@@ -1,0 +1,51 @@
+package almanac.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.reference.KnownBug;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** An export for a spreadsheet comes back as edits, with apostrophes in its keys and its header. */
+class GuardedExportsTest extends ApiContract {
+    @Test
+    void keyThatComesBackWithSomeOfItsApostrophesNamesTheSameRow() {
+        http.send("POST", table + "/replace?key=a&key=b", "a,b,c\n-1,@Bob,x\n'=own,=Y,y\nk,'=a =b,z\n".getBytes(UTF_8))
+                .ok();
+        String changed = http.get(table + "/export?spreadsheet=true")
+                .text()
+                .replace("'-1", "-1")
+                .replace(",y", ",new");
+
+        JsonNode reply = http.send("POST", table + "/replace?as_edits=true&base=1", changed.getBytes(UTF_8))
+                .ok();
+
+        assertHas(reply, "{'added':0,'changed':1,'removed':0}");
+        assertThat(rows()).containsExactlyInAnyOrder("-1,@Bob,x", "'=own,=Y,new", "k,'=a =b,z");
+    }
+
+    @Test
+    @KnownBug("guarded-header")
+    void apostrophesInAnExportsHeaderNameTheSameColumns() {
+        http.post(table + "/replace", "@id,Growth +/-,c\na,1,x\nb,2,y\n").ok();
+        String export = http.get(table + "/export?spreadsheet=true").text();
+        assertThat(export).startsWith("'@id,Growth '+/-,c");
+
+        http.send(
+                        "POST",
+                        table + "/replace?as_edits=true&base=1",
+                        export.replace("a,1", "a,3").getBytes(UTF_8))
+                .ok();
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads?as_edits=true&base=1", "")
+                        .ok()
+                        .path("upload")
+                        .asString();
+        http.send("PUT", upload + "/parts/1", export.replace("b,2", "b,4").getBytes(UTF_8))
+                .ok();
+        http.post(upload + "/commit", "{\"parts\":1}").ok();
+
+        assertThat(rows()).containsExactly("a,3,x", "b,4,y");
+    }
+}
