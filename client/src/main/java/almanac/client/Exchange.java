@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries one call to its outcome, on the caller's thread. A failed attempt is followed by one on another node. A silent
  * attempt stays open while the next is sent, and the first final answer wins: the idempotency key makes them one write.
+ * Only so many calls are sent again at a time, or an outage would end with several attempts of every call to work off.
  * A lengthy call has one attempt at a time, which is given up only when its node stops answering probes.
  */
 final class Exchange {
@@ -41,6 +42,7 @@ final class Exchange {
     private int copiesBehind;
     private int deadEnds;
     private boolean mayHaveLanded;
+    private boolean isResending;
     private Problem last = Problem.noReply("No node answered in time. Check that the cluster is up.");
 
     Exchange(Transport transport, Call call, ClientOptions options) {
@@ -54,7 +56,9 @@ final class Exchange {
         if (transport.isClosed()) {
             throw new RefusedException(Problem.closed());
         }
+        TableName turnOf = null;
         try {
+            turnOf = awaitTurn();
             while (true) {
                 Attempt attempt = nextEnded(advance(System.nanoTime()));
                 if (transport.isClosed()) {
@@ -73,9 +77,21 @@ final class Exchange {
             last = Problem.interrupted();
             throw giveUp();
         } finally {
+            Optional.ofNullable(turnOf).ifPresent(transport.editTurns()::end);
+            endResending();
             open.forEach(attempt -> attempt.reply().cancel(true));
             Optional.ofNullable(call.payload()).ifPresent(Payload::close);
         }
+    }
+
+    /** Returns the table whose turn it has taken. Only edits take turns. */
+    private @Nullable TableName awaitTurn() throws InterruptedException {
+        TableName table = call.edited();
+        if (table != null && !transport.editTurns().await(table, deadlineNanos)) {
+            last = Problem.noReply("Earlier edits of " + table + " were not answered in time.");
+            throw giveUp();
+        }
+        return table;
     }
 
     /** The JDK hands over replies in the common pool, so a caller in that pool must tell it of the wait. */
@@ -117,8 +133,14 @@ final class Exchange {
     }
 
     private void send(long now) {
+        endResending();
         if (!open.isEmpty()) {
             open.forEach(silent -> silent.node().suspect());
+            isResending = transport.resends().tryAcquire();
+            if (!isResending) {
+                nextAttemptNanos = now + ThreadLocalRandom.current().nextLong(patienceNanos / 2, patienceNanos);
+                return;
+            }
             patienceNanos *= 2;
         }
         HttpNode node = transport.choose(call, tried);
@@ -127,6 +149,14 @@ final class Exchange {
         open.add(attempt);
         attempt.reply().whenComplete((reply, failure) -> ended.add(attempt));
         nextAttemptNanos = now + patienceNanos;
+    }
+
+    /** A call gives its turn up when its next attempt is due, so that calls which stay silent don't keep all turns. */
+    private void endResending() {
+        if (isResending) {
+            isResending = false;
+            transport.resends().release();
+        }
     }
 
     private void watch(Attempt attempt) {

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
 final class Transport {
     private static final int MOST_COMMITTERS = 200_000;
+    private static final int RESENDS_AT_ONCE = 128;
 
     private final Connections http;
     private final SeenVersions seen = new SeenVersions();
@@ -22,6 +24,8 @@ final class Transport {
     private final String token;
     private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
     private final Packing packing;
+    private final EditTurns editTurns = new EditTurns();
+    private final Semaphore resends = new Semaphore(RESENDS_AT_ONCE);
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -46,6 +50,15 @@ final class Transport {
 
     SeenVersions seen() {
         return seen;
+    }
+
+    EditTurns editTurns() {
+        return editTurns;
+    }
+
+    /** The turns of calls to be sent again while an earlier attempt is open. */
+    Semaphore resends() {
+        return resends;
     }
 
     boolean isClosed() {

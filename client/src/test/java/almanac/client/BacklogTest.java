@@ -1,0 +1,82 @@
+package almanac.client;
+
+import static almanac.client.FakeCluster.PRICES;
+import static almanac.client.FakeCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.client.FakeHttpNode.Answer;
+import almanac.client.FakeHttpNode.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What a client piles up at the nodes while they don't answer. */
+@Timeout(300)
+class BacklogTest {
+    private static final Answer SAVED = Answer.ok("{'version': 7}");
+
+    private final ExecutorService callers = Executors.newCachedThreadPool();
+    private final CompletableFuture<Answer> outageEnded = new CompletableFuture<>();
+    private final FakeHttpNode node =
+            new FakeHttpNode(request -> request.target().contains("prices") ? outageEnded.join() : SAVED);
+
+    @AfterEach
+    void stop() {
+        outageEnded.complete(SAVED);
+        callers.shutdownNow();
+        node.close();
+    }
+
+    @Test
+    void editsBeyondTheBoundWaitInTheClientAndHoldUpNoOtherTable() {
+        ClientOptions patient = new ClientOptions(Duration.ofMinutes(5), Duration.ofMinutes(5));
+        try (Almanac almanac = Almanac.connect(List.of(node.url()), "secret", patient)) {
+            Table stuck = almanac.table("acme/prices");
+            List<CompletableFuture<Commit>> edits = IntStream.range(0, EditTurns.AT_ONCE + 100)
+                    .mapToObj(edit -> {
+                        CompletableFuture<Commit> saved =
+                                CompletableFuture.supplyAsync(() -> stuck.delete("k" + edit), callers);
+                        // The fake node accepts only a few connections at a time.
+                        await(() -> node.requests.size() >= Math.min(edit - 30, EditTurns.AT_ONCE));
+                        return saved;
+                    })
+                    .toList();
+
+            assertThat(almanac.table("acme/hosts").delete("a").version()).isEqualTo(7);
+            assertThat(node.requests).hasSize(EditTurns.AT_ONCE + 1);
+
+            outageEnded.complete(SAVED);
+            assertThat(edits).allMatch(edit -> edit.join().version() == 7);
+        }
+    }
+
+    @Test
+    void silentCallIsSentAgainOnlyInItsTurnAndGivesThatBack() {
+        Transport transport = new Transport(
+                List.of(node.url()), "secret", new ClientOptions(Duration.ofSeconds(1), Duration.ofMillis(10)));
+        try {
+            Table table = new Table(transport, transport.seen(), PRICES);
+            transport.resends().drainPermits();
+            assertThatThrownBy(() -> table.delete("once")).isInstanceOf(OutcomeUnknownException.class);
+            assertThat(node.requests).hasSizeLessThan(2);
+
+            transport.resends().release();
+            await(() -> {
+                node.requests.clear();
+                assertThatThrownBy(() -> table.delete("often")).isInstanceOf(OutcomeUnknownException.class);
+                List<String> keys = node.requests.stream().map(Request::key).toList();
+                return keys.size() > keys.stream().distinct().count() + 1;
+            });
+            assertThat(transport.resends().availablePermits()).isOne();
+        } finally {
+            transport.close();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# After an outage, resent edits kept the cluster behind
+
+Names: record-known1
+State: fixed
+
+## Who found it
+
+The project's own failover runs. An independent tester, which is a model, made it repeat. A model fixed it.
+
+## How it showed
+
+After 5 s without the pointer service, at 1,500 edits a second from the Java client, edits waited 8 s more on a quiet machine. On a busy one they waited up to 99 s, and many ended without an outcome.
+
+## Cause
+
+Each waiting edit opened a connection, and another after 0.5, 1.5 and 3.5 s of silence. An outage ended with tens of thousands of connections and several attempts of each edit, and working those off made new edits late enough to be sent again too.
+
+## Fix
+
+A client has about 1,000 edits under way, shared evenly among its tables, and the rest wait their turn in it. At most 128 calls at a time are sent again while an earlier attempt is open.
+
+Joining a resent edit to its first attempt at the committer was not built: it would save neither the connections nor the requests.
+
+## Cost
+
+One client's edits are bounded by 1,024 for each round trip: about 10,000 a second at 100 ms. Other programs must bound their own retries.
+
+## Test
+
+`BacklogTest` of the client. Both of its tests fail without the bounds.
