@@ -39,7 +39,7 @@ final class Fitness implements Members.Self {
             return 0;
         }
         if (node.catalog().silentMillis() > CUT_OFF_MILLIS
-                || (commits && !node.store().seemsWritable())) {
+                || (savesFiles() && !node.store().seemsWritable())) {
             return Math.min(mostPercentage, Members.CUT_OFF);
         }
         if (fitSinceMillis == null || !hasLoaded.getAsBoolean()) {
@@ -48,6 +48,10 @@ final class Fitness implements Members.Self {
         // The share grows with the square of the time, since the first seconds are by far the slowest.
         long fitMillis = Math.min(node.nowMillis() - fitSinceMillis, WARM_UP_MILLIS);
         return Math.min(mostPercentage, share(fitMillis * fitMillis / WARM_UP_MILLIS, WARM_UP_MILLIS));
+    }
+
+    private boolean savesFiles() {
+        return commits || node.members().with(Role.BUILD).contains(node.id());
     }
 
     boolean isWarmingUp() {

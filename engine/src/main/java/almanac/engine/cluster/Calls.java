@@ -12,6 +12,7 @@ import almanac.engine.task.Permits;
 import almanac.format.Decoder;
 import almanac.format.Encoder;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /** Sends calls to nodes, this one included, and answers theirs. */
 public final class Calls {
     private static final Logger LOG = LoggerFactory.getLogger(Calls.class);
+
+    /** The tag of a message that holds another, with the node that it is for and its timeout. */
+    private static final String ONWARD = "onward";
 
     private static final ClassValue<String> TAGS = new ClassValue<>() {
         @Override
@@ -83,8 +87,21 @@ public final class Calls {
                     handler == null ? CompletableFuture.failedFuture(unanswered(name)) : handler.handle(call);
             return reply.thenApply(value -> call.replyType().cast(sent(value)));
         }
-        Supplier<byte[]> encode =
-                () -> Cbor.encode(call, new Encoder().text(name)).toBytes();
+        return send(node, new Encoder(), call, timeoutMillis);
+    }
+
+    /** As {@link #send}, by way of a third node. */
+    <R> CompletableFuture<R> sendThrough(String way, String node, Call<R> call, long timeoutMillis) {
+        return send(way, new Encoder().text(ONWARD).text(node).number(timeoutMillis), call, timeoutMillis);
+    }
+
+    String self() {
+        return self;
+    }
+
+    private <R> CompletableFuture<R> send(String node, Encoder envelope, Call<R> call, long timeoutMillis) {
+        Supplier<byte[]> encode = () ->
+                Cbor.encode(call, envelope.text(TAGS.get(call.getClass()))).toBytes();
         CompletableFuture<byte[]> replied = isHeavy(call)
                 ? scheduler
                         .spawn(() -> peers.send(node, codeHeavy(encode), timeoutMillis))
@@ -102,6 +119,14 @@ public final class Calls {
     public CompletableFuture<byte[]> receive(byte[] message) {
         Decoder in = new Decoder(message);
         String name = in.text();
+        if (name.equals(ONWARD)) {
+            String node = in.text();
+            long timeoutMillis = in.number();
+            return scheduler
+                    .spawn(() ->
+                            peers.send(node, Arrays.copyOfRange(message, in.position(), message.length), timeoutMillis))
+                    .thenCompose(reply -> reply);
+        }
         Handler<?, ?> handler = handlers.get(name);
         if (handler == null) {
             throw unanswered(name);

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,9 @@ public final class Members {
     private static final long IDLE_PAUSE_MILLIS = 1000;
     /** Committers are watched closely for this long after a call to one. */
     private static final long ALERT_MILLIS = 10_000;
+
+    /** Others take a builder's work once it has been cut off for this long. They have to start it over. */
+    private static final long BUILDER_CUT_OFF_MILLIS = 2000;
 
     private static final KeyHash RANKING = new KeyHash(0);
 
@@ -83,6 +87,11 @@ public final class Members {
     /** For each node, what ends the calls that wait for it. Any thread may take one out. */
     private final Map<String, Set<Runnable>> whenDown = new HashMap<>();
 
+    private final Detours detours;
+    /** Since when each builder has been cut off while another was not. */
+    private final Map<String, Long> cutOffSinceMillis = new HashMap<>();
+
+    private final Set<String> cutOffBuilders = ConcurrentHashMap.newKeySet();
     private volatile Map<Role, List<String>> byRole;
     private volatile Map<String, String> zones;
     private volatile Predicate<String> isDraining = _ -> false;
@@ -94,6 +103,7 @@ public final class Members {
     public Members(List<Member> members, Scheduler scheduler, Calls calls) {
         this.scheduler = scheduler;
         this.calls = calls;
+        this.detours = new Detours(scheduler, calls);
         this.byRole = byRole(members);
         this.zones = zones(members);
     }
@@ -147,11 +157,24 @@ public final class Members {
         return !down.contains(node);
     }
 
+    /** Whether it is live, or at least answers by way of another node. {@link #call} takes that way. */
+    public boolean isReachable(String node) {
+        return isLive(node) || detours.wayTo(node) != null;
+    }
+
+    /** Whether this builder answers, but lacks the store or the pointer service while another has both. */
+    public boolean isCutOff(String builder) {
+        return cutOffBuilders.contains(builder);
+    }
+
     public boolean isLeaving(String node) {
         return percentage(node) == LEAVING;
     }
 
-    /** The nodes of a role in the order in which they should take on a piece of work: live ones first. */
+    /**
+     * The nodes of a role in the order in which they should take on a piece of work: live ones first. A committer need
+     * only be reachable, since a second one would lose its swaps to it.
+     */
     public List<String> ranked(Role role, String work) {
         long workHash = RANKING.of(work.getBytes(UTF_8));
         List<String> nodes = new ArrayList<>(with(role));
@@ -161,7 +184,10 @@ public final class Members {
         }
         nodes.sort(Comparator.comparing(isDraining::test));
         nodes.sort(Comparator.comparing(this::isLeaving));
-        return liveFirst(nodes);
+        if (role == Role.BUILD) {
+            nodes.sort(Comparator.comparing(this::isCutOff));
+        }
+        return first(role == Role.COMMIT ? this::isReachable : this::isLive, nodes);
     }
 
     /** Puts last the nodes whose percentage doesn't yet, or no longer, take in the work that has this hash. */
@@ -186,10 +212,14 @@ public final class Members {
     }
 
     public List<String> liveFirst(List<String> nodes) {
+        return first(this::isLive, nodes);
+    }
+
+    private static List<String> first(Predicate<String> goesFirst, List<String> nodes) {
         List<String> ordered = new ArrayList<>(nodes.size());
-        int live = 0;
+        int ahead = 0;
         for (String node : nodes) {
-            ordered.add(isLive(node) ? live++ : ordered.size(), node);
+            ordered.add(goesFirst.test(node) ? ahead++ : ordered.size(), node);
         }
         return ordered;
     }
@@ -199,30 +229,45 @@ public final class Members {
      * little even when the call may take long. Tasks only.
      */
     public <R> R call(String node, Call<R> call, long timeoutMillis) {
+        String way = isLive(node) ? null : detours.wayTo(node);
+        if (way != null) {
+            alertFor(node);
+            return scheduler.await(
+                    untilDown(roundabout(node), node, calls.sendThrough(way, node, call, timeoutMillis)));
+        }
         CompletableFuture<R> reply = send(node, call, timeoutMillis);
         // A node that seemed down beforehand gets a fair chance: it may be back.
         if (!isLive(node) && !scheduler.awaitDone(reply, PING_TIMEOUT_MILLIS) && !isLive(node)) {
             throw silent(node);
         }
-        return scheduler.await(untilDown(node, reply));
+        return scheduler.await(untilDown(node, node, reply));
     }
 
     /** As {@link #call} without the wait, for a node that seems alive. Tasks only. */
     public <R> CompletableFuture<R> callLive(String node, Call<R> call, long timeoutMillis) {
-        return untilDown(node, send(node, call, timeoutMillis));
+        return untilDown(node, node, send(node, call, timeoutMillis));
     }
 
     private <R> CompletableFuture<R> send(String node, Call<R> call, long timeoutMillis) {
         CompletableFuture<R> reply = calls.send(node, call, timeoutMillis);
-        if (with(Role.COMMIT).contains(node)) {
-            alert();
-        }
+        alertFor(node);
         return reply;
     }
 
-    private <R> CompletableFuture<R> untilDown(String node, CompletableFuture<R> reply) {
+    private void alertFor(String node) {
+        if (with(Role.COMMIT).contains(node)) {
+            alert();
+        }
+    }
+
+    /** What the calls wait for that reach a node through another. */
+    private static String roundabout(String node) {
+        return "round to " + node;
+    }
+
+    private <R> CompletableFuture<R> untilDown(String link, String node, CompletableFuture<R> reply) {
         Runnable giveUp = () -> reply.completeExceptionally(silent(node));
-        Set<Runnable> waiting = whenDown.computeIfAbsent(node, _ -> Collections.synchronizedSet(new LinkedHashSet<>()));
+        Set<Runnable> waiting = whenDown.computeIfAbsent(link, _ -> Collections.synchronizedSet(new LinkedHashSet<>()));
         waiting.add(giveUp);
         reply.whenComplete((_, _) -> waiting.remove(giveUp));
         return reply;
@@ -260,7 +305,12 @@ public final class Members {
         }
         watched.remove(node);
         whenDown.remove(node);
+        giveUpCallsTo(roundabout(node));
+        whenDown.remove(roundabout(node));
         percentages.remove(node);
+        detours.forget(node);
+        cutOffSinceMillis.remove(node);
+        cutOffBuilders.remove(node);
         // Placements may name it for a while yet.
         down.add(node);
     }
@@ -286,8 +336,10 @@ public final class Members {
         long timeoutMillis = with(Role.COMMIT).contains(node) && isAnotherCommitterFitForAll(node)
                 ? COMMITTER_TIMEOUT_MILLIS
                 : PING_TIMEOUT_MILLIS;
-        int percentage =
-                scheduler.await(calls.send(node, new Ping(), timeoutMillis).exceptionally(_ -> 0));
+        Optional<Integer> reply = scheduler.await(calls.send(node, new Ping(), timeoutMillis)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty()));
+        int percentage = reply.orElse(0);
         // In an election all lose the pointer service, and by a second ping the others have said so too.
         boolean stillCutOff = percentage == CUT_OFF && percentage(node) == CUT_OFF;
         percentages.put(node, percentage);
@@ -297,6 +349,37 @@ public final class Members {
             down.add(node);
         }
         if (percentage == 0 || (stillCutOff && with(Role.COMMIT).contains(node) && isAnyCommitterFitForAll())) {
+            giveUpCallsTo(node);
+        }
+        if (reply.isPresent()) {
+            detours.forget(node);
+        } else if (with(Role.COMMIT).contains(node) || with(Role.BUILD).contains(node)) {
+            detours.seek(node, liveBesides(node));
+        }
+        if (percentage == 0 && detours.wayTo(node) == null) {
+            giveUpCallsTo(roundabout(node));
+        }
+        noteWhetherCutOff(node);
+    }
+
+    private List<String> liveBesides(String node) {
+        return Stream.of(Role.COMMIT, Role.BUILD, Role.SERVE)
+                .flatMap(role -> with(role).stream())
+                .distinct()
+                .filter(other -> isLive(other) && !other.equals(node) && !other.equals(calls.self()))
+                .toList();
+    }
+
+    private void noteWhetherCutOff(String node) {
+        List<String> builders = with(Role.BUILD);
+        long nowMillis = scheduler.monotonicMillis();
+        if (percentage(node) != CUT_OFF
+                || !builders.contains(node)
+                || builders.stream().noneMatch(other -> percentage(other) > CUT_OFF)) {
+            cutOffSinceMillis.remove(node);
+            cutOffBuilders.remove(node);
+        } else if (nowMillis - cutOffSinceMillis.computeIfAbsent(node, _ -> nowMillis) >= BUILDER_CUT_OFF_MILLIS
+                && cutOffBuilders.add(node)) {
             giveUpCallsTo(node);
         }
     }

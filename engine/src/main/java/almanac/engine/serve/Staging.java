@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 public final class Staging {
     private static final long STALL_MILLIS = 10_000;
     private static final long DEADLINE_MILLIS = 30_000;
+    private static final long BRIEF_MILLIS = 300;
     /** The deadline allows for a copy that fetches at least this fast. */
     private static final long BYTES_PER_MILLI = 20_000;
 
@@ -111,7 +112,16 @@ public final class Staging {
 
     /** Waits for the copies that are making progress, up to a deadline that holds whatever they do. */
     public void await() {
-        long deadline = node.nowMillis() + DEADLINE_MILLIS + bytes / BYTES_PER_MILLI;
+        await(DEADLINE_MILLIS);
+    }
+
+    /** Waits only about as long as a sound copy takes. For work that edits will wait for if it falls behind. */
+    public void awaitBriefly() {
+        await(BRIEF_MILLIS);
+    }
+
+    private void await(long slackMillis) {
+        long deadline = node.nowMillis() + slackMillis + bytes / BYTES_PER_MILLI;
         BooleanSupplier over = () -> !spread.isProgressingSince(node.nowMillis() - STALL_MILLIS);
         while (!ended.awaitUntil(node.scheduler(), over, 100) && node.nowMillis() < deadline) {
             dispatch();

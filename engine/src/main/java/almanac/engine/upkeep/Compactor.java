@@ -137,7 +137,7 @@ public final class Compactor {
             if ((firstEdit >= 0 || isOfFile) && output.claim != null) {
                 Staging staging = new Staging(node, merge.table(), output.claim.guard());
                 staging.add(run.files());
-                staging.await();
+                staging.awaitBriefly();
             }
             List<PointerStore.Condition> guards = output.claim == null ? List.of() : List.of(output.claim.guard());
             writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, newestDropped.get(), guards));

@@ -21,6 +21,7 @@ public record Builders(Members members, Catalog catalog) {
     public List<String> ranked(TableName table) {
         return members.liveFirst(members.ranked(Role.BUILD, table.toString()).stream()
                 .sorted(Comparator.comparing(builder -> !isSound(builder)))
+                .sorted(Comparator.comparing(members::isCutOff))
                 .toList());
     }
 

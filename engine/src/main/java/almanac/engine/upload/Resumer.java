@@ -46,7 +46,7 @@ final class Resumer {
     /** For each upload, this process's attempt. It lasts through outages and takeovers, which are no fault of either. */
     private final Map<Long, Long> ownAttempts = new HashMap<>();
 
-    /** For each upload, the attempt whose builder said that it was stopping, and so didn't die of it. */
+    /** For each upload, the attempt whose builder said that it was stopping or cut off, and so didn't die of it. */
     private final Map<Long, Long> excusedAttempts = new HashMap<>();
 
     Resumer(Node node, UploadLog log, RowParser parser, BooleanSupplier isDiskSound) {
@@ -77,7 +77,7 @@ final class Resumer {
             long id = upload.id();
             String tenant = upload.table().tenant();
             Upload.Progress progress = upload.progress();
-            if (node.members().isLeaving(progress.builder())
+            if ((node.members().isLeaving(progress.builder()) || node.members().isCutOff(progress.builder()))
                     && !progress.attempts().isEmpty()) {
                 excusedAttempts.put(id, progress.attempts().getLast());
             }
@@ -107,7 +107,7 @@ final class Resumer {
     private boolean isDue(UploadHead upload) {
         String builder = upload.progress().builder();
         Members members = node.members();
-        boolean orphaned = !members.isLive(builder) || !members.with(Role.BUILD).contains(builder);
+        boolean orphaned = !members.isReachable(builder) || members.isCutOff(builder) || !members.with(Role.BUILD).contains(builder);
         return upload.resumable()
                 && upload.progress().state() != Upload.State.OPEN
                 && (builder.equals(node.id())
@@ -173,7 +173,7 @@ final class Resumer {
                 .filter(builder -> !builder.equals(node.id()))
                 .toList();
         List<String> sound = others.stream().filter(builders::isSound).toList();
-        if (!sound.isEmpty() && !node.members().isLive(sound.getFirst())) {
+        if (!sound.isEmpty() && !isAble(sound.getFirst())) {
             throw failure;
         }
         if (upload.progress().attempts().size() >= MAX_ATTEMPTS) {
@@ -183,11 +183,15 @@ final class Resumer {
         if (record.value() != null && record.get().progress().equals(upload.progress())) {
             ownAttempts.remove(upload.id());
             String next =
-                    others.stream().filter(node.members()::isLive).findFirst().orElse(node.id());
+                    others.stream().filter(this::isAble).findFirst().orElse(node.id());
             Upload.Progress passed =
                     upload.progress().passedTo(next, upload.progress().attempts());
             node.catalog().swap(new Transaction().replace(record, upload.at(passed)));
         }
         throw failure;
+    }
+
+    private boolean isAble(String builder) {
+        return node.members().isLive(builder) && !node.members().isCutOff(builder);
     }
 }

@@ -151,7 +151,7 @@ class FailingBuildersTest {
         });
     }
 
-    private static long commit(Scene scene) {
+    static long commit(Scene scene) {
         Ask ask = scene.upload(TABLE, "", file(20, "1"));
         return scene.call(engine -> {
             PartUploads parts = engine.builder().parts();

@@ -1,0 +1,30 @@
+# A builder that was cut off from the store kept its tables' uploads
+
+Names: record-3
+State: fixed
+
+## Who found it
+
+An independent tester, which is a model. A model fixed it.
+
+## How it showed
+
+With one of two builders unable to reach the store, half of all tables got no upload through, from any node. Its merges and its duty as cleaner stayed with it too.
+
+## Cause
+
+Only committers told the others whether they reached the store. A builder that answered pings counted as able.
+
+## Fix
+
+Builders report it too. One that has been cut off for 2 s, while another has not, comes last for all of a builder's work, calls to it are given up, and another takes its accepted uploads over. That costs an upload no attempt. When all are cut off, nothing moves.
+
+A mark in the pointer service's map, as for a broken scratch disk, was not used: each of the five places that choose a builder would have had to heed it.
+
+## Cost
+
+An upload that moves starts its build over.
+
+## Test
+
+`CutLinksTest.workMovesOffABuilderThatCannotReachTheStoreAndCostsNoAttempt`, which failed before the fix. `uploadStaysWhereItIsWhileNoBuilderReachesTheStore` guards the other side.
