@@ -25,4 +25,4 @@ A new call between nodes.
 
 ## Test
 
-`PointerChangesTest.nodeWhoseFileLacksTheLeaderFindsItThroughAnotherMember`, which failed before the fix.
+`PointerChangesTest.nodeWhoseFileLacksTheLeaderFindsItThroughAnotherMember`, which failed before the fix. The tester's script, run later on a cluster, had its edit saved.

@@ -174,6 +174,13 @@ public final class PeerNetwork {
         return era.get();
     }
 
+    /** Makes a request that is passed on name its first caller's era, or none, in place of this node's. */
+    public static HttpClientRequest inEraOf(HttpServerRequest caller, HttpClientRequest onward) {
+        onward.headers().remove(ERA_HEADER);
+        Long era = eraOf(caller);
+        return era == null ? onward : onward.putHeader(ERA_HEADER, era.toString());
+    }
+
     /** Null for an operator's command, and for a node that has not yet followed any map. */
     public static @Nullable Long eraOf(HttpServerRequest request) {
         String given = request.getHeader(ERA_HEADER);

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets calls to the leader. While any call has failed or is slow it asks all members who leads, and sends the call again
- * as soon as another does, so a frozen leader costs no more than a dead one. Used only on the calls' event loop.
+ * as soon as another does, so a frozen leader costs no more than a dead one. A member that doesn't answer is asked
+ * through a follower too, since a leader that only this node can't reach stays the leader. Used only on the calls' event
+ * loop.
  */
 final class LeaderRoute {
     static final long GIVE_UP_MILLIS = 3000;
@@ -29,6 +31,14 @@ final class LeaderRoute {
 
     private static final int TICKS_WHEN_NOT_EAGER = 12;
 
+    /** So often a leader that is reached through a follower is tried directly. */
+    private static final int TICKS_TO_TRY_DIRECTLY = 40;
+
+    /** A member, and the follower through which it is reached if not directly. */
+    private record Path(NodeConfig member, @Nullable NodeConfig way) {}
+
+    private record Leader(Report report, Path path) {}
+
     private static final class Call {
         final String uri;
         final byte[] body;
@@ -36,7 +46,7 @@ final class LeaderRoute {
         final Promise<byte[]> answer = Promise.promise();
 
         @Nullable
-        Report sentTo;
+        Leader sentTo;
 
         long sentNanos;
         String lastFailure = "no leader answers";
@@ -51,12 +61,14 @@ final class LeaderRoute {
     private final Supplier<List<NodeConfig>> members;
     private final MemberCalls calls;
     private final Set<Call> open = new LinkedHashSet<>();
-    private final Set<NodeConfig> beingAsked = new HashSet<>();
+    private final Set<Path> beingAsked = new HashSet<>();
+    /** The members that last answered as followers of some leader. */
+    private final Set<NodeConfig> followers = new LinkedHashSet<>();
     /** Voters that this node's cluster.json doesn't list, as others have named them. */
     private final Map<String, NodeConfig> unlisted = new HashMap<>();
 
-    private @Nullable Report leader;
-    private @Nullable NodeConfig leaderNode;
+    private @Nullable Leader leader;
+    private long ticks;
     private long eagerUntilNanos = System.nanoTime();
     private long heardNanos;
     private int ticksUntilSearch;
@@ -82,17 +94,17 @@ final class LeaderRoute {
     /** The leader, if it has answered a call that lately. */
     @Nullable
     Report leaderHeardWithin(long nanos) {
-        return System.nanoTime() - heardNanos < nanos ? leader : null;
+        return leader != null && System.nanoTime() - heardNanos < nanos ? leader.report() : null;
     }
 
     private void send(Call call) {
-        Report target = leader;
-        if (target == null || leaderNode == null) {
+        Leader target = leader;
+        if (target == null) {
             return;
         }
         call.sentTo = target;
         call.sentNanos = System.nanoTime();
-        calls.post(leaderNode, call.uri, call.body, GIVE_UP_MILLIS).onComplete(result -> {
+        post(target.path(), call.uri, call.body, GIVE_UP_MILLIS).onComplete(result -> {
             if (result.succeeded()) {
                 heardNanos = System.nanoTime();
                 eagerUntilNanos = heardNanos + EAGER_NANOS;
@@ -110,7 +122,16 @@ final class LeaderRoute {
         });
     }
 
+    private Future<byte[]> post(Path path, String uri, byte[] body, long silenceMillis) {
+        return path.way() == null
+                ? calls.post(path.member(), uri, body, silenceMillis)
+                : calls.postThrough(path.way(), path.member(), uri, body, silenceMillis);
+    }
+
     private void tick() {
+        if (++ticks % TICKS_TO_TRY_DIRECTLY == 0 && leader != null && leader.path().way() != null) {
+            ask(leader.path().member());
+        }
         long now = System.nanoTime();
         boolean search = false;
         for (Call call : List.copyOf(open)) {
@@ -133,11 +154,32 @@ final class LeaderRoute {
     }
 
     private void ask(NodeConfig member) {
-        if (beingAsked.add(member)) {
-            calls.post(member, Wire.REPORT, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS)
+        askOn(new Path(member, null));
+    }
+
+    private void askOn(Path path) {
+        if (beingAsked.add(path)) {
+            post(path, Wire.REPORT, MemberCalls.EMPTY, MemberCalls.ANSWER_MILLIS)
                     .map(Report::read)
-                    .onComplete(_ -> beingAsked.remove(member))
-                    .onSuccess(report -> consider(member, report));
+                    .onComplete(answer -> {
+                        beingAsked.remove(path);
+                        if (path.way() == null) {
+                            noteDirectAnswer(path.member(), answer.result());
+                        }
+                    })
+                    .onSuccess(report -> consider(path, report));
+        }
+    }
+
+    private void noteDirectAnswer(NodeConfig member, @Nullable Report report) {
+        if (report != null && report.ready() && !report.leads()) {
+            followers.add(member);
+            return;
+        }
+        followers.remove(member);
+        if (report == null) {
+            followers.retainAll(members.get());
+            followers.stream().findFirst().ifPresent(way -> askOn(new Path(member, way)));
         }
     }
 
@@ -159,21 +201,32 @@ final class LeaderRoute {
         }
     }
 
-    private void consider(NodeConfig member, Report report) {
-        learnVoters(member, report);
+    private void consider(Path path, Report report) {
+        if (path.way() == null) {
+            learnVoters(path.member(), report);
+        }
         // A machine that was restored from when it was the only member leads a group of its own, whose swaps would be
         // lost.
         if (!report.leads() || (report.listed().size() == 1 && members.get().size() > 1)) {
             return;
         }
-        if (leader == null || report.outranks(leader)) {
-            leader = report;
-            leaderNode = member;
+        Leader found = new Leader(report, path);
+        if (replaces(found, leader)) {
+            leader = found;
         }
         for (Call call : List.copyOf(open)) {
-            if (call.sentTo == null || report.outranks(call.sentTo)) {
+            if (replaces(found, call.sentTo)) {
                 send(call);
             }
         }
+    }
+
+    /** Whether it is a later leader, or the same on another path. */
+    private static boolean replaces(Leader found, @Nullable Leader known) {
+        return known == null
+                || found.report().outranks(known.report())
+                || (found.path().member().equals(known.path().member())
+                        && !found.path().equals(known.path())
+                        && !known.report().outranks(found.report()));
     }
 }

@@ -1,5 +1,6 @@
 package almanac.server.pointer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import almanac.server.config.NodeConfig;
@@ -12,8 +13,11 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.PoolOptions;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +51,37 @@ final class MemberCalls implements AutoCloseable {
 
     /** Fails on any status but 200, and when the member has been silent for the time given. */
     Future<byte[]> post(NodeConfig member, String uri, byte[] body, long silenceMillis) {
-        return open(member, uri, silenceMillis)
-                .compose(request -> request.send(Buffer.buffer(body))
-                        .compose(response -> read(member, response, BODY_CHECK_MILLIS)));
+        return open(member, uri, silenceMillis).compose(request -> send(member, request, body));
+    }
+
+    /** As {@link #post}, by way of another member. */
+    Future<byte[]> postThrough(NodeConfig way, NodeConfig member, String uri, byte[] body, long silenceMillis) {
+        String onward = "%s?to=%s&uri=%s&silence=%s"
+                .formatted(
+                        Wire.ONWARD,
+                        URLEncoder.encode(member.id(), UTF_8),
+                        URLEncoder.encode(uri, UTF_8),
+                        silenceMillis);
+        return post(way, onward, body, silenceMillis);
+    }
+
+    /** Makes the call that {@link #postThrough} has asked for. Any thread. */
+    CompletableFuture<byte[]> passOn(HttpServerRequest caller, List<NodeConfig> members, byte[] body) {
+        NodeConfig member = members.stream()
+                .filter(listed -> listed.id().equals(caller.getParam("to")))
+                .findFirst()
+                .orElseThrow();
+        String uri = requireNonNull(caller.getParam("uri"));
+        long silenceMillis = Long.parseLong(caller.getParam("silence"));
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        context.runOnContext(_ -> open(member, uri, silenceMillis)
+                .compose(request -> send(member, PeerNetwork.inEraOf(caller, request), body))
+                .onComplete(result::complete, result::completeExceptionally));
+        return result;
+    }
+
+    private Future<byte[]> send(NodeConfig member, HttpClientRequest request, byte[] body) {
+        return request.send(Buffer.buffer(body)).compose(response -> read(member, response, BODY_CHECK_MILLIS));
     }
 
     /** Null if the member doesn't answer soon. */

@@ -46,11 +46,14 @@ final class PointerEndpoint implements AutoCloseable {
             new ArrayBlockingQueue<>(1024),
             Thread.ofPlatform().name("pointer-image").daemon().factory());
     private final Resyncs resyncs = new Resyncs();
+    /** Apart from the member's own calls, which must not wait behind those of others. */
+    private final MemberCalls onward;
 
     PointerEndpoint(PeerNetwork network, Member member, Feed feed) {
         this.network = network;
         this.member = member;
         this.feed = feed;
+        this.onward = new MemberCalls(network);
     }
 
     void listen(NodeConfig node) {
@@ -93,6 +96,8 @@ final class PointerEndpoint implements AutoCloseable {
             response.end(Buffer.buffer(member.report().toBytes()));
         } else if (path.equals(Wire.MEMBERS)) {
             response.end(Buffer.buffer(member.roll().toBytes()));
+        } else if (path.equals(Wire.ONWARD)) {
+            reply(response, onward.passOn(request, member.roll().members(), body));
         } else if (run == null) {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.SILENCE)) {
@@ -204,6 +209,7 @@ final class PointerEndpoint implements AutoCloseable {
     @Override
     public void close() {
         vertx.close().toCompletionStage().toCompletableFuture().join();
+        onward.close();
         imageThread.shutdownNow();
     }
 }

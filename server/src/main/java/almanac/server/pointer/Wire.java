@@ -22,6 +22,8 @@ final class Wire {
     static final String MEMBERS = "/members";
     static final String REPORT = "/report";
     static final String SILENCE = "/silence";
+    /** Has a member pass a call on: {@code to} names another member, and {@code uri} the call. */
+    static final String ONWARD = "/onward";
 
     static final int MAX_ENTRY_BYTES = 16 << 20;
     private static final int FORMAT_VERSION = 1;

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
+import almanac.engine.port.PointerStore;
+import almanac.server.config.NodeConfig;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,6 +90,40 @@ class PointerChangesTest {
 
             await("a barrier passes", () -> withOldFile.barrier().join() > 0);
             assertThat(group.service(1).status()).containsEntry("role", "leader");
+        }
+    }
+
+    @Test
+    void nodeThatCannotReachTheLeaderSwapsAndFollowsThroughAFollower() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            NodeConfig leader = group.node(group.leader());
+            NodeConfig outOfReach = new NodeConfig(
+                    leader.id(),
+                    leader.roles(),
+                    leader.url(),
+                    leader.dir(),
+                    null,
+                    null,
+                    null,
+                    silent.getLocalPort(),
+                    leader.raftPort());
+            List<NodeConfig> nodes = group.cluster.nodes().stream()
+                    .map(node -> node.equals(leader) ? outOfReach : node)
+                    .toList();
+            try (RemotePointerStore cutOff = new RemotePointerStore(
+                    new ClusterConfig(folder, nodes, group.cluster.settings()), group.network)) {
+                await("a barrier passes", () -> cutOff.barrier().join() > 0);
+                long before = cutOff.barrier().join();
+
+                assertThat(cutOff.swap(List.of(PointerGroup.swap("key", 0, "saved"))).join())
+                        .singleElement()
+                        .isInstanceOf(PointerStore.SwapResult.Applied.class);
+                assertThat(cutOff.changesAfter(before).join().changes())
+                        .extracting(PointerStore.Change::key)
+                        .contains("key");
+            }
+            assertThat(group.read()).containsEntry("key", "saved");
         }
     }
 
