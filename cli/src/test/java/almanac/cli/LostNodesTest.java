@@ -33,4 +33,24 @@ class LostNodesTest {
             cluster.killAll();
         }
     }
+
+    @Test
+    void commandThatWaitsForAStoppedNodeMakesWayForUp(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+                + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=serve");
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
+        try {
+            cluster.up();
+            cluster.kill("serve-1");
+
+            Installation.Result rotation = almanac.run("cluster rotate admin-token --dir data");
+            assertThat(rotation.err()).contains("serve-1 is not running");
+            almanac.ok("up --dir data");
+            almanac.ok("cluster rotate admin-token --dir data");
+        } finally {
+            cluster.killAll();
+        }
+    }
 }

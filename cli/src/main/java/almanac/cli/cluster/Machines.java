@@ -23,6 +23,9 @@ sealed interface Machines {
     /** Throws if a node that was started is known to have died. */
     void requireRunning(ClusterConfig cluster, NodeConfig node) throws IOException;
 
+    /** Whether the node is one that `up` would start. */
+    boolean isStopped(ClusterConfig cluster, NodeConfig node) throws IOException;
+
     /** How long to wait for one step. */
     Duration patience();
 
@@ -52,6 +55,11 @@ sealed interface Machines {
         @Override
         public void requireRunning(ClusterConfig cluster, NodeConfig node) throws IOException {
             processes.requireRunning(node);
+        }
+
+        @Override
+        public boolean isStopped(ClusterConfig cluster, NodeConfig node) throws IOException {
+            return processes.with(cluster).process(node.id()).isEmpty();
         }
 
         @Override
@@ -85,6 +93,11 @@ sealed interface Machines {
         @Override
         public void requireRunning(ClusterConfig cluster, NodeConfig node) {
             // The operator is there to see.
+        }
+
+        @Override
+        public boolean isStopped(ClusterConfig cluster, NodeConfig node) {
+            return false;
         }
 
         @Override

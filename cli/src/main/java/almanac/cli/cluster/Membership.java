@@ -40,7 +40,7 @@ public final class Membership implements AutoCloseable {
         this.turn = processes.takeTurn();
         this.cluster = ClusterFiles.read(processes.config().folder().resolve(ClusterConfig.FILE));
         this.machines = processes.isOnThisMachine() ? new Machines.Local(processes, log) : new Machines.Remote(log);
-        this.watch = new Watch(cluster, machines.patience(), log);
+        this.watch = new Watch(cluster, machines, log).withoutStoppedNodes();
         this.map = new OperatorMap(cluster, PeerNetwork.forOperator(cluster));
         this.log = log;
         this.force = force;
@@ -70,6 +70,7 @@ public final class Membership implements AutoCloseable {
     /** Returns once the node holds no copy and runs no upload. It gets no new work while another node can take it. */
     public void drain(String id) throws IOException, InterruptedException {
         NodeConfig node = cluster.node(id);
+        watch.doWithout(node);
         Set<String> draining = map.read().of(Draining.FAMILY).keySet();
         for (Role role : node.roles()) {
             if (cluster.with(role).stream().allMatch(other -> other.equals(node) || draining.contains(other.id()))) {
@@ -121,6 +122,7 @@ public final class Membership implements AutoCloseable {
                         .formatted(role.label()));
             }
         }
+        watch.doWithout(node);
         Rollout rollout = check(next, node);
         drain(id);
         if (node.has(Role.POINTER)) {
@@ -199,7 +201,8 @@ public final class Membership implements AutoCloseable {
     private void awaitOneListOfStores(ClusterConfig config, OperatorMap source)
             throws IOException, InterruptedException {
         List<String> ids = config.storeList();
-        new Watch(config, machines.patience(), log)
+        new Watch(config, machines, log)
+                .withoutStoppedNodes()
                 .await(
                         "every object is on the stores " + ids,
                         () -> source.read().of(StoreLists.FAMILY).values().stream()

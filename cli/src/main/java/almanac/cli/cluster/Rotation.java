@@ -40,7 +40,7 @@ final class Rotation {
 
     private Watch distribute(Path file) throws IOException, InterruptedException {
         machines.distribute(file);
-        Watch watch = new Watch(cluster, machines.patience(), log);
+        Watch watch = new Watch(cluster, machines, log);
         String digest = Secrets.of(cluster).digest();
         for (NodeConfig node : cluster.nodes()) {
             watch.await(node.id() + " is running, and has read this " + file.getFileName(), () -> {

@@ -9,6 +9,7 @@ import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,15 +44,33 @@ final class Watch {
 
     private final String adminToken;
     private final ClientOptions options;
-    private final Duration patience;
+    private final ClusterConfig cluster;
+    private final Machines machines;
+    private final List<NodeConfig> needed;
     private final Consumer<String> log;
     private final Map<URI, Almanac> clients = new HashMap<>();
 
-    Watch(ClusterConfig cluster, Duration patience, Consumer<String> log) throws IOException {
+    Watch(ClusterConfig cluster, Machines machines, Consumer<String> log) throws IOException {
         this.adminToken = cluster.adminToken();
         this.options = Trust.in(cluster, BRIEF);
-        this.patience = patience;
+        this.cluster = cluster;
+        this.machines = machines;
+        this.needed = new ArrayList<>(cluster.nodes());
         this.log = log;
+    }
+
+    /** From now on a wait goes on though this node is stopped. */
+    void doWithout(NodeConfig node) {
+        needed.remove(node);
+    }
+
+    Watch withoutStoppedNodes() throws IOException {
+        for (NodeConfig node : cluster.nodes()) {
+            if (machines.isStopped(cluster, node)) {
+                doWithout(node);
+            }
+        }
+        return this;
     }
 
     /** The cluster as one node sees it. Empty if that node doesn't answer. */
@@ -77,10 +96,13 @@ final class Watch {
         boolean remarked = false;
         for (long askedNanos = startNanos; !condition.holds(); askedNanos = System.nanoTime()) {
             long waitedNanos = System.nanoTime() - startNanos;
-            if (waitedNanos > patience.toNanos()) {
+            if (waitedNanos > machines.patience().toNanos()) {
                 throw new ClusterException(
                         "gave up waiting until " + what.get() + ". See `almanac status`, mend the cause,"
                                 + " and finish with `almanac cluster restart --changed`");
+            }
+            if (remarked) {
+                requireNeededNodes(what);
             }
             if (!remarked && waitedNanos > REMARK_AFTER.toNanos()) {
                 log.accept("Waiting until " + what.get());
@@ -89,6 +111,17 @@ final class Watch {
             // A status costs a pass over all tables, often on a node that has only just started.
             Thread.sleep(Duration.ofNanos(Math.clamp(
                     2 * (System.nanoTime() - askedNanos), SHORTEST_PAUSE.toNanos(), LONGEST_PAUSE.toNanos())));
+        }
+    }
+
+    /** While this command waits, `up` has to wait for it, so nobody could start the node again. */
+    private void requireNeededNodes(Supplier<String> what) throws IOException {
+        for (NodeConfig node : needed) {
+            if (machines.isStopped(cluster, node)) {
+                throw new ClusterException("gave up waiting until " + what.get() + ", since " + node.id()
+                        + " is not running. Run `almanac up`. Then run this command again, or finish a change of"
+                        + " nodes with `almanac cluster restart --changed`");
+            }
         }
     }
 }

@@ -90,8 +90,11 @@ final class PeerFollower {
         return peer.node().id();
     }
 
-    /** The objects of the current page that are still to be copied. */
+    /**
+     * The objects of the current page that are still to be copied. A peer that is lost will never send them, and those
+     * that another peer has are in that one's backlog.
+     */
     long backlog() {
-        return lacking.stream().filter(copies::wants).count();
+        return peer.isSuspect() ? 0 : lacking.stream().filter(copies::wants).count();
     }
 }

@@ -199,6 +199,18 @@ class StoreDiskFaultTest extends StoreScenario {
     }
 
     @Test
+    void whatOnlyALostPeerOfferedIsNoBacklog() throws IOException {
+        start(2, Map.of());
+        Path large = cluster.folderOf(1).resolve("large");
+        Files.move(large, large.resolveSibling("away"));
+        putOnlyAt(0, "left/over", new byte[LARGE]);
+        await("the object is lacking", () -> cluster.status(1, "repair_backlog") == 1);
+
+        cluster.stop(0);
+        await("nothing is left to repair", () -> cluster.status(1, "repair_backlog") == 0);
+    }
+
+    @Test
     void nodesWithFullDisksStillBecomeReady() {
         start(3, Map.of("store_capacity_bytes", "" + (4 << 20)));
         cluster.stop(2);
