@@ -16,10 +16,11 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { SYNC = 1, WRITE = 2, CREATE = 4, REMOVE = 8, READ = 16 };
+enum { SYNC = 1, WRITE = 2, CREATE = 4, REMOVE = 8, READ = 16, SECTOR = 32 };
+enum { SECTOR_BYTES = 4096, CURRENT = -1 };
 
 static struct {
-    _Atomic long calls, error, to_spare, to_fail, failed;
+    _Atomic long calls, error, to_spare, to_fail, failed, inode, sector_at;
     char folder[PATH_MAX];
 } *plan;
 
@@ -57,6 +58,28 @@ static bool file_fails(int call, int file) {
     return readlink(link, path, sizeof path - 1) > 0 && path_fails(call, path);
 }
 
+// Whether a call touches the bad sector, or with `whole` covers it.
+static bool meets_sector(int file, off64_t at, size_t size, bool whole) {
+    struct stat status;
+    if (!is_planned(SECTOR) || fstat(file, &status) != 0 || (long) status.st_ino != plan->inode) {
+        return false;
+    }
+    long from = at == CURRENT ? lseek64(file, 0, SEEK_CUR) : at, to = from + size, sector = plan->sector_at;
+    return whole ? from <= sector && to >= sector + SECTOR_BYTES : from < sector + SECTOR_BYTES && to > sector;
+}
+
+static bool read_fails(int file, off64_t at, size_t size) {
+    return file_fails(meets_sector(file, at, size, false) ? SECTOR : READ, file);
+}
+
+// A disk replaces a bad sector when it is written.
+static bool write_fails(int file, off64_t at, size_t size) {
+    if (meets_sector(file, at, size, true)) {
+        plan->to_fail = 0;
+    }
+    return file_fails(WRITE, file);
+}
+
 #define REAL(name) \
     static __typeof__(name) *real; \
     if (!real) real = dlsym(RTLD_NEXT, #name)
@@ -69,9 +92,9 @@ static bool file_fails(int call, int file) {
 
 WRAP(int, fsync, (int file), (file), file_fails(SYNC, file))
 WRAP(int, fdatasync, (int file), (file), file_fails(SYNC, file))
-WRAP(ssize_t, write, (int file, const void *from, size_t size), (file, from, size), file_fails(WRITE, file))
+WRAP(ssize_t, write, (int file, const void *from, size_t size), (file, from, size), write_fails(file, CURRENT, size))
 WRAP(ssize_t, writev, (int file, const struct iovec *from, int count), (file, from, count), file_fails(WRITE, file))
-WRAP(ssize_t, read, (int file, void *to, size_t size), (file, to, size), file_fails(READ, file))
+WRAP(ssize_t, read, (int file, void *to, size_t size), (file, to, size), read_fails(file, CURRENT, size))
 WRAP(int, rename, (const char *from, const char *to), (from, to), path_fails(CREATE, from))
 WRAP(int, unlink, (const char *path), (path), path_fails(REMOVE, path))
 WRAP(int, mkdir, (const char *path, mode_t mode), (path, mode), access(path, F_OK) != 0 && path_fails(CREATE, path))
@@ -79,8 +102,8 @@ WRAP(int, mkdir, (const char *path, mode_t mode), (path, mode), access(path, F_O
 // Each of these has a twin with 64 in its name, and builds of Java differ in which they call.
 #define WRAP_TWINS(bits, offset) \
     WRAP(ssize_t, pwrite##bits, (int file, const void *from, size_t size, offset at), (file, from, size, at), \
-         file_fails(WRITE, file)) \
-    WRAP(ssize_t, pread##bits, (int file, void *to, size_t size, offset at), (file, to, size, at), file_fails(READ, file)) \
+         write_fails(file, at, size)) \
+    WRAP(ssize_t, pread##bits, (int file, void *to, size_t size, offset at), (file, to, size, at), read_fails(file, at, size)) \
     WRAP(int, ftruncate##bits, (int file, offset size), (file, size), file_fails(REMOVE, file)) \
     int open##bits(const char *path, int flags, ...) { \
         REAL(open##bits); \

@@ -20,7 +20,9 @@ final class DiskErrors {
     static final int REMOVE = 8;
     static final int READ = 16;
     static final long ALWAYS = Long.MAX_VALUE;
+    static final int SECTOR_BYTES = 4096;
 
+    private static final int SECTOR = 32;
     private static final int PLAN_BYTES = 8192;
     private static final int FAILED_AT = 4 * Long.BYTES;
 
@@ -76,6 +78,17 @@ final class DiskErrors {
 
     /** Lets {@code spared} of these calls on the folder and its files pass, and fails the next {@code count}. */
     void begin(Path folder, Errno errno, int calls, long spared, long count) throws IOException {
+        begin(folder.toRealPath() + "/", errno, calls, spared, count, 0, 0);
+    }
+
+    /** Fails every read of one sector of a file, until the sector is written whole or the file is replaced. */
+    void spoil(Path file, long sector) throws IOException {
+        long inode = (Long) Files.getAttribute(file, "unix:ino");
+        begin(file.toRealPath().toString(), Errno.EIO, SECTOR, 0, ALWAYS, inode, sector * SECTOR_BYTES);
+    }
+
+    private void begin(String path, Errno errno, int calls, long spared, long count, long inode, long position)
+            throws IOException {
         write(
                 Long.BYTES,
                 buffer(PLAN_BYTES - Long.BYTES)
@@ -83,7 +96,9 @@ final class DiskErrors {
                         .putLong(spared)
                         .putLong(count)
                         .putLong(0)
-                        .put((folder.toRealPath() + "/").getBytes(UTF_8)));
+                        .putLong(inode)
+                        .putLong(position)
+                        .put(path.getBytes(UTF_8)));
         write(0, buffer(Long.BYTES).putLong(calls));
     }
 

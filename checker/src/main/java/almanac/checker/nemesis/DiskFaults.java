@@ -3,12 +3,21 @@ package almanac.checker.nemesis;
 import almanac.checker.nemesis.DiskErrors.Errno;
 import almanac.checker.workload.Cluster.Node;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Has a node's disk give errors, once or for a while, and records it. A committer has no files to fail. */
 final class DiskFaults {
     private static final long HIT_PATIENCE_MICROS = 8_000_000;
     private static final long RECOVERY_PATIENCE_MICROS = 120_000_000;
+    private static final int SECTOR_ROUNDS = 3;
+    private static final Set<String> NOT_DATA = Set.of("node.log", "pid");
 
     private final Scene scene;
     private final LocalCluster local;
@@ -57,6 +66,46 @@ final class DiskFaults {
             Thread.sleep(200);
         }
         end(Kind.DISK_ERROR_AT_START, List.of(node), start);
+    }
+
+    /**
+     * A node starts with a sector that stays unreadable, alone or with all others of its role. The cluster must become
+     * whole with it. One file is spoilt after another, since most are read only at a start.
+     */
+    void badSector() throws IOException, InterruptedException {
+        String role = scene.pick(List.of("pointer", "pointer", "store", "store", "serve"));
+        Node node = scene.oneOf(local.cluster().withRole(role).isEmpty() ? "pointer" : role);
+        for (int round = 0; round < SECTOR_ROUNDS; round++) {
+            List<Node> stopped = node.roles().contains("pointer") && scene.random().nextBoolean()
+                    ? local.cluster().withRole("pointer")
+                    : List.of(node);
+            long start = scene.nowMicros();
+            local.kill(stopped);
+            Path file = anyFile(node.folder());
+            // Headers are at the front, and the end of a log may never be read.
+            long sectors = Math.ceilDiv(Files.size(file), DiskErrors.SECTOR_BYTES);
+            disk.spoil(file, scene.random().nextBoolean() ? 0 : scene.random().nextLong(sectors));
+            for (Node each : stopped) {
+                local.start(each);
+            }
+            scene.awaitWhole(false);
+            disk.end();
+            scene.note(Kind.BAD_SECTOR.label(), stopped, start);
+            System.out.println("  " + node.id() + "'s " + node.folder().relativize(file) + ", in " + disk.failedCalls()
+                    + " reads");
+        }
+    }
+
+    /** Each folder comes equally often, however many files it has. */
+    private Path anyFile(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            Map<Path, List<Path>> byFolder = files.filter(file -> Files.isRegularFile(file)
+                            && file.toFile().length() > 0
+                            && !NOT_DATA.contains(file.getFileName().toString()))
+                    .sorted()
+                    .collect(Collectors.groupingBy(Path::getParent, TreeMap::new, Collectors.toList()));
+            return scene.pick(scene.pick(List.copyOf(byFolder.values())));
+        }
     }
 
     /** The leader dies while one follower lags and the other meets an error. They must elect one without it. */

@@ -43,6 +43,7 @@ final class Faults {
             case POINTER_ALONE -> new WrongDisks(scene).startAlone();
             case DISK_ERROR -> new DiskFaults(scene).once();
             case FAILING_DISK -> new DiskFaults(scene).lasting();
+            case BAD_SECTOR -> new DiskFaults(scene).badSector();
             case DISK_ERROR_AT_START -> new DiskFaults(scene).atStart();
             case DISK_ERROR_IN_ELECTION -> new DiskFaults(scene).inElection();
             default -> {
