@@ -76,9 +76,10 @@ final class DiskFaults {
         String role = scene.pick(List.of("pointer", "pointer", "store", "store", "serve"));
         Node node = scene.oneOf(local.cluster().withRole(role).isEmpty() ? "pointer" : role);
         for (int round = 0; round < SECTOR_ROUNDS; round++) {
-            List<Node> stopped = node.roles().contains("pointer") && scene.random().nextBoolean()
-                    ? local.cluster().withRole("pointer")
-                    : List.of(node);
+            List<Node> stopped =
+                    node.roles().contains("pointer") && scene.random().nextBoolean()
+                            ? local.cluster().withRole("pointer")
+                            : List.of(node);
             long start = scene.nowMicros();
             local.kill(stopped);
             Path file = anyFile(node.folder());

@@ -107,7 +107,9 @@ final class Resumer {
     private boolean isDue(UploadHead upload) {
         String builder = upload.progress().builder();
         Members members = node.members();
-        boolean orphaned = !members.isReachable(builder) || members.isCutOff(builder) || !members.with(Role.BUILD).contains(builder);
+        boolean orphaned = !members.isReachable(builder)
+                || members.isCutOff(builder)
+                || !members.with(Role.BUILD).contains(builder);
         return upload.resumable()
                 && upload.progress().state() != Upload.State.OPEN
                 && (builder.equals(node.id())
@@ -182,8 +184,7 @@ final class Resumer {
         Versioned<Upload> record = log.record(upload.table(), upload.id());
         if (record.value() != null && record.get().progress().equals(upload.progress())) {
             ownAttempts.remove(upload.id());
-            String next =
-                    others.stream().filter(this::isAble).findFirst().orElse(node.id());
+            String next = others.stream().filter(this::isAble).findFirst().orElse(node.id());
             Upload.Progress passed =
                     upload.progress().passedTo(next, upload.progress().attempts());
             node.catalog().swap(new Transaction().replace(record, upload.at(passed)));

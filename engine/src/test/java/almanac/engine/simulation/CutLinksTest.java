@@ -61,7 +61,8 @@ class CutLinksTest {
                 former.stop();
                 indexing = scene.network.holdRequests(starting("Index-rows"));
                 scene.cluster.objects.outOfReachOf.add(builder.life);
-                scene.cluster.within(5000, "another takes it", () -> !builderOf(scene, id).equals(builder));
+                scene.cluster.within(
+                        5000, "another takes it", () -> !builderOf(scene, id).equals(builder));
                 scene.outside.sleep(500);
                 for (Machine machine : scene.cluster.machines) {
                     assertThat(machine.engine.builderFor(TABLE)).isNotEqualTo(builder.id);

@@ -129,7 +129,9 @@ final class LeaderRoute {
     }
 
     private void tick() {
-        if (++ticks % TICKS_TO_TRY_DIRECTLY == 0 && leader != null && leader.path().way() != null) {
+        if (++ticks % TICKS_TO_TRY_DIRECTLY == 0
+                && leader != null
+                && leader.path().way() != null) {
             ask(leader.path().member());
         }
         long now = System.nanoTime();

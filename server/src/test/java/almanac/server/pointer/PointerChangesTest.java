@@ -3,13 +3,13 @@ package almanac.server.pointer;
 import static almanac.server.pointer.PointerGroup.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.port.PointerStore;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.server.config.ClusterConfig;
-import almanac.engine.port.PointerStore;
 import almanac.server.config.NodeConfig;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -111,12 +111,13 @@ class PointerChangesTest {
             List<NodeConfig> nodes = group.cluster.nodes().stream()
                     .map(node -> node.equals(leader) ? outOfReach : node)
                     .toList();
-            try (RemotePointerStore cutOff = new RemotePointerStore(
-                    new ClusterConfig(folder, nodes, group.cluster.settings()), group.network)) {
+            try (RemotePointerStore cutOff =
+                    new RemotePointerStore(new ClusterConfig(folder, nodes, group.cluster.settings()), group.network)) {
                 await("a barrier passes", () -> cutOff.barrier().join() > 0);
                 long before = cutOff.barrier().join();
 
-                assertThat(cutOff.swap(List.of(PointerGroup.swap("key", 0, "saved"))).join())
+                assertThat(cutOff.swap(List.of(PointerGroup.swap("key", 0, "saved")))
+                                .join())
                         .singleElement()
                         .isInstanceOf(PointerStore.SwapResult.Applied.class);
                 assertThat(cutOff.changesAfter(before).join().changes())
