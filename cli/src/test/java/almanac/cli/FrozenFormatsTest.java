@@ -9,6 +9,7 @@ import almanac.engine.Role;
 import almanac.engine.catalog.Family;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
+import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.io.InputStream;
@@ -115,6 +116,23 @@ class FrozenFormatsTest {
                     .isEqualTo(!unnamed.contains(file));
         }
         replay(underTodaysRule(transcript.onward()), config, VARYING);
+        clusters.getLast().down();
+        assertKeepsEarlierReleasesOut(config.folder());
+    }
+
+    /** They refuse a store's folder, and a pointer snapshot, of a format above their own. */
+    private static void assertKeepsEarlierReleasesOut(Path folder) throws IOException {
+        List<Path> files;
+        try (Stream<Path> all = Files.walk(folder)) {
+            files = all.toList();
+        }
+        assertThat(files.stream().filter(file -> file.endsWith("format-1")))
+                .isNotEmpty()
+                .allSatisfy(lock -> assertThat(lock.resolveSibling("format-" + Versions.FORMAT))
+                        .exists());
+        assertThat(files.stream().filter(file -> file.endsWith("snapshot")))
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(file).binaryContent().startsWith(Versions.FORMAT));
     }
 
     @ParameterizedTest

@@ -151,6 +151,19 @@ class UploadTest {
     }
 
     @Test
+    void anotherBuildSkipsNoPartSinceItMayCutElsewhere() throws Exception {
+        almanac.write("rebuilt.csv", FILE);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = interrupt(valve, "acme/rebuilt rebuilt.csv");
+            Files.setLastModifiedTime(almanac.home().resolve("lib/almanac-cli.jar"), FileTime.fromMillis(0));
+
+            valve.open();
+            assertThat(almanac.ok(upload).json().required("rows").asLong()).isEqualTo(ROWS);
+            assertThat(valve.parts()).contains(1, 2, 3, 4, 5);
+        }
+    }
+
+    @Test
     void anInterruptedRunsCommitCountsOnlyUntilTheTableIsReplaced() throws Exception {
         almanac.write("stale.csv", FILE);
         Table table = cluster.client().table("acme/stale");

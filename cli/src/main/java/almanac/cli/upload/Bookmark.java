@@ -1,6 +1,7 @@
 package almanac.cli.upload;
 
 import almanac.cli.terminal.StateFolder;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,10 @@ record Bookmark(Path file) {
 
     /** @param request everything that must be the same for the earlier parts to count */
     static Bookmark of(String request) {
-        return new Bookmark(STATE.fileFor(request));
+        // Another build may cut the file elsewhere, and the rows between its cuts and the saved parts' would be in no
+        // part.
+        File program = new File(System.getProperty("java.class.path"));
+        return new Bookmark(STATE.fileFor(request + program + program.lastModified()));
     }
 
     Optional<String> key() throws IOException {

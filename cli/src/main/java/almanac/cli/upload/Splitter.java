@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a CSV stream into parts, each a whole UTF-8 file with a header. It reads with the server's own code, so the two
- * agree on where a row ends. The cuts depend only on the content, which lets a later run skip parts. For one thread.
+ * agree on where a row ends. The cuts depend only on the content and the build, which lets a later run skip parts. For one thread.
  */
 final class Splitter implements AutoCloseable {
     private static final int LARGEST_READ_BYTES = 256 << 10;

@@ -48,6 +48,19 @@ class EditsTest extends ApiContract {
     }
 
     @Test
+    void purgeHidesNoEditFromABatchThatGivesAnEarlierVersion() {
+        http.delete(table + "/rows/a").ok();
+        http.post(table + "/purge", "").ok();
+        http.post(table + "/edits", "{'edits':[{'op':'clear','key':'a'}]}").ok();
+        http.post(table + "/purge", "").ok();
+        String put = "{'edits':[{'op':'put','key':'a','row':{},'unchanged_since':%d}]}";
+
+        http.post(table + "/edits", put.formatted(1)).fails(412, "row_changed");
+
+        http.post(table + "/edits", put.formatted(3)).ok();
+    }
+
+    @Test
     void uploadSinceAVersionRefusesAnEditThatGivesIt() {
         http.patch(table + "/rows/a", "{'price':'9'}").ok();
         replace("", "sku,name,price\nb,Bean,2\n").ok();

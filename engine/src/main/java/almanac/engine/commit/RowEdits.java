@@ -266,7 +266,8 @@ final class RowEdits {
                             + ". Look at the rows again.")
                     .with("version", table.version());
         }
-        return entry != null && EntryBytes.versionAt(entry.bytes(), 0) > since;
+        // A key without an entry may have had one that was cleared, and then dropped.
+        return (entry == null ? table.snapshot().purgedThrough() : EntryBytes.versionAt(entry.bytes(), 0)) > since;
     }
 
     private void checkCondition(Edit edit, @Nullable Row current) {

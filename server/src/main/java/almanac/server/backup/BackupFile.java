@@ -3,6 +3,7 @@ package almanac.server.backup;
 import almanac.engine.Cbor;
 import almanac.engine.access.Tenant;
 import almanac.format.CorruptFileException;
+import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -29,7 +30,7 @@ import tools.jackson.core.JacksonException;
  */
 final class BackupFile {
     private static final long MAGIC = 0x416c6d4261636b75L;
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = Versions.FORMAT;
 
     /**
      * @param highestVersion of any table, or of the recovery that the cluster came from

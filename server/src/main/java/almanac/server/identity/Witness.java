@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.Cbor;
 import almanac.engine.catalog.Identity;
 import almanac.format.CorruptFileException;
+import almanac.server.net.Versions;
 import almanac.server.store.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,8 +32,8 @@ public final class Witness {
 
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;
-    /** Keeps release 0.1.0, which knows of no identity, out of a store's folder. */
-    public static final String FORMAT = "format-2";
+    /** Keeps earlier releases out of a store's folder. */
+    private static final String FORMAT = "format-" + Versions.FORMAT;
 
     private final Path file;
     private final Object saving = new Object();

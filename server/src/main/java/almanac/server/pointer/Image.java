@@ -5,13 +5,14 @@ import almanac.engine.port.PointerStore.Changes;
 import almanac.format.CorruptFileException;
 import almanac.format.Decoder;
 import almanac.format.Encoder;
+import almanac.server.net.Versions;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** The whole map at one position of the log. The same bytes are a snapshot on disk and a transfer between nodes. */
 record Image(Position position, Changes map) {
-    /** Version 1 has the same layout, but its readers would start the map without regard to its identity. */
-    private static final int FORMAT_VERSION = 2;
+    /** Earlier versions have the same layout. The number keeps their readers from starting on what they don't know. */
+    private static final int FORMAT_VERSION = Versions.FORMAT;
 
     interface Sink<E extends Exception> {
         void accept(byte[] bytes, int length) throws E;

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.ObjectStore.Lane;
-import almanac.server.identity.Witness;
+import almanac.server.net.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +49,7 @@ final class LocalObjects implements AutoCloseable {
         for (Path path : Disk.durableFiles(folder)) {
             // Records of a newer format would look like damage, and their logs would be deleted.
             if (path.getFileName().toString().startsWith("format-")
-                    && !path.endsWith(FORMAT_AND_LOCK)
-                    && !path.endsWith(Witness.FORMAT)) {
+                    && IntStream.rangeClosed(1, Versions.FORMAT).noneMatch(known -> path.endsWith("format-" + known))) {
                 throw new IOException(folder + " was written by a newer release; use that release");
             }
         }

@@ -1,0 +1,28 @@
+# An upload that another build resumed lost rows
+
+Names: conn2-1
+State: fixed
+
+## Who found it
+
+An independent tester, which is a model. A model fixed it.
+
+## How it showed
+
+An upload of a gzip file with many members was interrupted, the command line was upgraded, and the same command then committed a table that lacked thousands of rows.
+
+## Cause
+
+A resumed run skips parts by number. The fix of files-5 moved where such a file is cut.
+
+## Fix
+
+A bookmark counts only for the program that wrote it, by its path and its time. Any other starts the upload afresh.
+
+## Cost
+
+After an upgrade or a new installation, an interrupted upload is sent whole again, with a new base.
+
+## Test
+
+`UploadTest.anotherBuildSkipsNoPartSinceItMayCutElsewhere`, which failed before the fix.
