@@ -1,5 +1,6 @@
 package almanac.engine;
 
+import almanac.engine.admit.Workspace;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Directory;
@@ -45,7 +46,7 @@ public record Node(
         StoredFiles files,
         LayerReader layers,
         FileRows fileRows,
-        Snapshots snapshots) {
+        Snapshots snapshots, Workspace workspace) {
 
     public static Node of(
             String id,
@@ -82,7 +83,7 @@ public record Node(
                 files,
                 layers,
                 new FileRows(id, scheduler, calls, members, catalog, layers),
-                new Snapshots(scheduler, files, settings));
+                new Snapshots(scheduler, files, settings), new Workspace(scheduler, 2 * settings.cacheBytes()));
     }
 
     public Settings.Sizes sizes() {

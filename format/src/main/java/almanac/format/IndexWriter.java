@@ -23,7 +23,9 @@ public final class IndexWriter {
         long lastPosition = -1;
     }
 
-    private final IndexLayout layout;
+    private static final int KEPT_BYTES = 4 << 20;
+
+private final int keptBytes; private final IndexLayout layout;
     private final KeyHash hash;
     private final List<Hashes> sources;
     private final byte[] lines;
@@ -38,7 +40,9 @@ public final class IndexWriter {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping loads.
     private int loaded;
 
-    public IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources) {
+    public IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources) { this(layout, hash, sources, KEPT_BYTES); }
+
+IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources, int keptBytes) { this.keptBytes = keptBytes;
         this.layout = layout;
         this.hash = hash;
         this.sources = sources;
@@ -47,23 +51,32 @@ public final class IndexWriter {
         filters = new long[layout.lines];
     }
 
-    /** Each partition's duplicates are kept in memory until the file's lines are written. */
+    /** The duplicates follow all the lines. Those that are too many to keep until then are found a second time. */
     public void write(int file, Output output) {
         List<byte[]> lists = new ArrayList<>();
-        for (Slice partition : new Slice(layout.fileBits, file).split(layout.partitionBits)) {
-            Arrays.fill(lines, (byte) 0);
-            Arrays.fill(filters, 0);
-
-            partition.split(RowHashes.BUCKET_BITS).forEach(bucket -> addBucket(bucket.index()));
+        List<Slice> partitions = new Slice(layout.fileBits, file).split(layout.partitionBits);
+long listBytes = 0;
+for (Slice partition : partitions) { byte[] list = index(partition);
             for (int line = 0, at = 0; line < layout.lines; line++, at += IndexLayout.LINE_BYTES) {
                 FileLayout.INTS.set(
                         lines, at + IndexLayout.CHECKED_BYTES, layout.check(partition.index(), line, lines, at));
             }
             output.write(lines, lines.length);
-            lists.add(takeDuplicates());
-        }
-        lists.forEach(list -> output.write(list, list.length));
-    }
+            listBytes += list.length;
+if (listBytes <= keptBytes) { lists.add(list); } }
+for (int number = 0; number < partitions.size(); number++) {
+byte[] list = number < lists.size() ? lists.get(number) : index(partitions.get(number));
+output.write(list, list.length);
+} }
+
+/** Fills the lines, and returns the list of duplicates. */
+private byte[] index(Slice partition) { Arrays.fill(lines, (byte) 0); Arrays.fill(filters, 0); Encoder out = new Encoder().skip(2 * Integer.BYTES);
+for (Slice bucket : partition.split(RowHashes.BUCKET_BITS)) {
+addBucket(bucket.index());
+// A key's rows are all in one bucket, and as objects they take many times their bytes.
+duplicates.forEach((key, rows) -> Records.write(key.bytes(), rows.encode(), out)); duplicates.clear(); collisions.clear();
+}
+return sealed(out); }
 
     private void addBucket(int bucket) {
         // Each file has a small piece, so their cache misses are made to overlap.
@@ -185,11 +198,7 @@ public final class IndexWriter {
         return hasNewKey;
     }
 
-    private byte[] takeDuplicates() {
-        Encoder out = new Encoder().skip(2 * Integer.BYTES);
-        duplicates.forEach((key, rows) -> Records.write(key.bytes(), rows.encode(), out));
-        duplicates.clear();
-        collisions.clear();
+    private static byte[] sealed(Encoder out) {
         byte[] list = out.toBytes();
         FileLayout.INTS.set(list, 0, list.length - 2 * Integer.BYTES);
         FileLayout.INTS.set(list, Integer.BYTES, IndexedRows.checkOfDuplicates(list));

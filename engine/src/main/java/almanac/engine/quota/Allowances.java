@@ -1,5 +1,6 @@
 package almanac.engine.quota;
 
+import almanac.engine.catalog.Placement;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.Node;
@@ -65,7 +66,9 @@ public final class Allowances {
         if (amounts.isEmpty()) {
             return () -> {};
         }
-        long deadline = node.nowMillis() + PATIENCE_MILLIS;
+        // A name with holders has an upload that was let in, and whose accepted commit must end.
+if ((amounts.containsKey(Growth.TABLES) || amounts.containsKey(Growth.NAMES)) && !node.catalog().has(Placement.FAMILY.key(table.toString()))) { Crowding.requireRoom(node); }
+long deadline = node.nowMillis() + PATIENCE_MILLIS;
         Account account = accounts.computeIfAbsent(table.tenant(), Account::new);
         account.users++;
         try {

@@ -257,7 +257,9 @@ public final class Rebaser {
             RunWriter fates = new RunWriter(node, objects, hash, partitionBits);
             // Partitions that were done here beside the holders would ask those for rows, and take more of their cores.
             int atOnce = hosts.isEmpty() ? atOnceHere : Math.min(hosts.size(), 4 * atOnceHere);
-            Tasks.forEach(node.scheduler(), 1 << partitionBits, atOnce, partition -> {
+            // Edits wait for the committer, so it doesn't wait behind the builder's work for the same tenant.
+String owner = objects == null ? name.tenant() + " (commits)" : name.tenant();
+Tasks.forEach(node.scheduler(), 1 << partitionBits, atOnce, partition -> node.workspace().run(owner, round.heldBytes(node.sizes()), () -> {
                 Round.Met met = meet(partition);
                 writtenBytes += met.bytes();
                 if (writtenBytes > packBytes) {
@@ -269,8 +271,7 @@ public final class Rebaser {
                 holdsUntilMillis = Math.min(holdsUntilMillis, met.holdsUntilMillis());
                 entries.add(partition, met.entries());
                 notes.add(partition, met.notes());
-                fates.add(partition, met.fates());
-            });
+                fates.add(partition, met.fates()); }));
             Rebased soFar = round.soFar();
             return soFar.and(
                     round.table(),

@@ -1,5 +1,6 @@
 package almanac.engine.upkeep;
 
+import java.util.Optional;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.history.Remnant;
@@ -61,7 +62,8 @@ final class RemnantWriter {
             if (before.snapshot().outcomes().contains(input)) {
                 new Remnant(name, input, null).save(node);
             } else if (successor != null && before.snapshot().edits().contains(input)) {
-                Remnant.Rest rest = restOf(input, successor);
+                long bytes = 3 * Math.min(input.bytes(), node.sizes().runFileBytes());
+Remnant.Rest rest = node.workspace().with("(remnants)", bytes, () -> Optional.ofNullable(restOf(input, successor))).orElse(null);
                 if (rest != null) {
                     new Remnant(name, input, rest).save(node);
                 }

@@ -75,7 +75,7 @@ final class Strays {
             }
         }
         silences = seen;
-        deleteAll(catalog.stream(Part.FAMILY, "", "")
+        deleteAll(catalog.stream(Part.SIZES, "", "")
                 .filter(part -> !Upload.isRecorded(catalog, Part.uploadOf(part)))
                 .map(Versioned::unchanged));
         long expiredBefore = Horizon.of(catalog).history().expiredBefore();
@@ -169,7 +169,7 @@ final class Strays {
         long idleBefore = Horizon.of(node.catalog()).idleUploads().expiredBefore();
         return record.get().progress().state() == Upload.State.OPEN
                 && record.generation() < idleBefore
-                && Part.all(node.catalog(), record.get().id()).values().stream()
+                && Part.sizes(node.catalog(), record.get().id()).values().stream()
                         .allMatch(part -> part.generation() < idleBefore);
     }
 

@@ -31,7 +31,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -48,6 +47,9 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class Difference {
     private static final int AT_ONCE = 32;
+/** A partition is in buffers that grow, with a hash for each row, and then in its file. */
+private static final int COPIES = 4;
+
     private static final int LOOKUP_BYTES = 4 << 20;
     private static final int KEYS_AT_ONCE = 256;
     private static final int GONE_AT_ONCE = 32 << 10;
@@ -101,15 +103,14 @@ final class Difference {
      * @param isCountSure whether the previous file's count tells how many of its rows are gone
      */
     Result write(boolean isCountSure, ObjectWriter objects, Consumer<FileRef> onSaved) {
-        Partitions inserts = new Partitions(fresh, objects, onSaved).fill(this::compare);
+        Run inserts = runOf(fresh, objects, onSaved, this::compare);
         long shared = repeated.getLongCardinality() + kept.getLongCardinality() + keptWithoutNumber.sum();
         long lacking = previous.file().rows() - shared;
         RecordSorter gone = sorterFor(bytesOf(previous.file(), lacking) / 2);
         findGone(isCountSure ? lacking : Long.MAX_VALUE, gone);
-        Partitions deletes = new Partitions(gone, objects, onSaved)
-                .fill((slice, out) ->
+        Run deletes = runOf(gone, objects, onSaved, (slice, out) ->
                         gone.visit(slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED)));
-        Run run = new Run(inserts.finish().inserts(), deletes.finish().deletes(), 0);
+        Run run = new Run(inserts.inserts(), deletes.deletes(), 0);
         if (isCountSure && run.deletes().rows() != lacking) {
             throw new IllegalStateException(
                     "a difference removes " + run.deletes().rows() + " rows, where the file lacks " + lacking);
@@ -292,39 +293,17 @@ final class Difference {
                 }));
     }
 
-    /** The files of a sorter's keys. Each partition is one thread's work, and is saved while the next step goes on. */
-    private final class Partitions {
-        final int bits;
-        final RunWriter run;
-        final List<CompletableFuture<Boolean>> saves = new ArrayList<>();
-
-        Partitions(RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved) {
-            long bytes = keys.bytes();
-            int most = node.sizes().runFileBytes();
-            bits = Math.min(keys.bits(), Slice.bitsToSplit(bytes, Math.clamp(bytes / AT_ONCE, most / 16, most / 4)));
-            run = new RunWriter(node, () -> objects, view.hash(), bits)
-                    .ofDifference(true)
-                    .announcing(onSaved);
-        }
-
-        Partitions fill(BiConsumer<Slice, RunBuffer> work) {
-            Tasks.forEach(node.scheduler(), 1 << bits, AT_ONCE, partition -> {
-                RunBuffer records = previous.local().compute(() -> {
-                    RunBuffer out = new RunBuffer();
-                    work.accept(new Slice(bits, partition), out);
-                    return out;
-                });
-                saves.add(node.scheduler().spawn(() -> {
-                    run.add(partition, records);
-                    return true;
-                }));
-            });
-            return this;
-        }
-
-        Run finish() {
-            saves.forEach(node::await);
-            return run.finish();
-        }
-    }
+/** The files of a sorter's keys. Each partition is one thread's work, and holds its room until it is saved. */
+private Run runOf(RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved, BiConsumer<Slice, RunBuffer> work) {
+long bytes = keys.bytes();
+int most = node.sizes().runFileBytes();
+int bits = Math.min(keys.bits(), Slice.bitsToSplit(bytes, Math.clamp(bytes / AT_ONCE, most / 16, most / 4)));
+RunWriter run = new RunWriter(node, () -> objects, view.hash(), bits).ofDifference(true).announcing(onSaved);
+Tasks.forEach(node.scheduler(), 1 << bits, AT_ONCE, partition -> node.workspace().run("(differences)", COPIES * (bytes >> bits), () -> run.add(partition, previous.local().compute(() -> {
+RunBuffer out = new RunBuffer();
+work.accept(new Slice(bits, partition), out);
+return out;
+}))));
+return run.finish();
+}
 }

@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Workspace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.AlmanacException;
@@ -40,9 +41,9 @@ final class DuplicateLines {
         for (int index = 0; index < files.size(); index++) {
             while (ahead.size() < FILES_AT_ONCE && index + ahead.size() < files.size()) {
                 FileRef file = files.get(index + ahead.size()).file();
-                ahead.add(node.files()
-                        .readOnce(file, ObjectStore.Lane.BULK)
-                        .thenCompose(bytes -> node.scheduler().compute(() -> hits(file, bytes, wanted))));
+                ahead.add(node.scheduler().spawn(() -> node.workspace().with(Workspace.ROW_FILES, file.length(), () -> {
+byte[] bytes = node.await(node.files().readOnce(file, ObjectStore.Lane.BULK));
+return node.compute(() -> hits(file, bytes, wanted)); })));
             }
             Located file = files.get(index);
             for (Hit hit : node.await(ahead.remove())) {

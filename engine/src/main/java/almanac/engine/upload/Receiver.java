@@ -35,7 +35,7 @@ final class Receiver {
     private final Quotas quotas;
     private final Upload upload;
     private final ObjectWriter objects;
-    private final Staging staging;
+    private final Arrivals arrivals; private final Staging staging;
     private final Likeness likeness;
     private final HeadStart headStart;
     private final PreviousFile previous;
@@ -47,7 +47,7 @@ final class Receiver {
         this.quotas = workshop.quotas();
         this.upload = upload;
         this.objects = objects;
-        this.staging = arrivals.staging;
+        this.arrivals = arrivals; this.staging = arrivals.staging;
         this.likeness = arrivals.likeness;
         this.headStart = arrivals.headStart;
         this.previous = arrivals.previous;
@@ -82,7 +82,7 @@ final class Receiver {
                         * node.sizes().keyedBytes());
                 files.add(matched.fresh());
             }
-            List<FileRef> saved = files.finish();
+            List<FileRef> saved = files.finish(); arrivals.hold(outbox, saved);
             FileRef repeated = repeats.isEmpty() ? null : node.compute(() -> repeats.toFile(likeness.comparedSet()));
             if (repeated != null && upload.resumable() && repeated.length() > Part.INLINE_BYTES) {
                 repeated = objects.save(Address.Kind.PART, repeated);

@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Workspace;
 import almanac.engine.Node;
 import almanac.engine.Settings;
 import almanac.engine.port.ObjectStore.Lane;
@@ -30,7 +31,9 @@ record RowFileJoiner(Node node, Supplier<RowFileWriter> writers) {
         List<List<FileRef>> groups = groups(files);
         Tasks.forEach(node.scheduler(), groups.size(), JOINS_AT_ONCE, index -> {
             if (groups.get(index).size() > 1) {
-                groups.set(index, rewrite(groups.get(index)));
+                List<FileRef> group = groups.get(index);
+long bytes = group.stream().mapToLong(FileRef::length).sum();
+groups.set(index, node.workspace().with(Workspace.ROW_FILES, 2 * bytes, () -> rewrite(group)));
             }
         });
         return groups.stream().flatMap(List::stream).toList();

@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.admit.Workspace;
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.ObjectWriter;
@@ -97,11 +98,8 @@ final class SortedRows {
         int atOnce = duplicates == Duplicates.REFUSE ? READS_AT_ONCE : 1;
         Tasks.forEach(node.scheduler(), rows.files().size(), atOnce, index -> {
             FileRef file = rows.files().get(index);
-            byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
-            node.compute(() -> {
-                RowFile.read(file, packed, sorter::addAll);
-                return true;
-            });
+            node.workspace().run(Workspace.ROW_FILES, file.length(), () -> {
+byte[] packed = node.await(node.files().readOnce(file, Lane.BULK)); node.compute(() -> { RowFile.read(file, packed, sorter::addAll); return true; }); });
         });
     }
 

@@ -92,7 +92,7 @@ public final class UploadLog {
                 id,
                 state,
                 upload.base(),
-                List.copyOf(Part.all(node.catalog(), id).keySet()),
+                List.copyOf(Part.sizes(node.catalog(), id).keySet()),
                 work,
                 null);
     }

@@ -36,7 +36,7 @@ record Workshop(
                         Math.max(memoryBytes, 4L * node.sizes().rowFileBytes())),
                 new Permits(node.scheduler(), sorts),
                 new Permits(node.scheduler(), 1),
-                Math.max(2 * memoryBytes, node.sizes().keyedBytes()),
+                Math.max(memoryBytes, node.sizes().keyedBytes()),
                 local,
                 new PreviousFiles(node, local));
     }

@@ -1,5 +1,7 @@
 package almanac.engine.simulation;
 
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,4 +116,59 @@ class BoundedUploadsTest {
         return Stream.concat(Stream.of("id,a,b"), IntStream.range(0, ROWS).mapToObj(row -> "k" + row + ",1," + text))
                 .toArray(String[]::new);
     }
+
+
+@Test
+void rebaseAndSortWaitForRoomInTheBuildersWorkspaceAndOtherTenantsDoNot() {
+Scene.small(scene -> {
+patchWideRows(scene);
+CompletableFuture<Boolean> release = new CompletableFuture<>();
+scene.front.serve(engine -> engine.node().workspace().with(TABLE.tenant(), Long.MAX_VALUE, () -> engine.node().await(release)));
+
+
+CompletableFuture<Long> rebased = scene.start(scene.upload(TABLE, "", file("gone")));
+CompletableFuture<Long> sorted = scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(5000))));
+scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(5000))));
+scene.outside.sleep(2000);
+assertThat(List.of(rebased, sorted)).noneMatch(CompletableFuture::isDone);
+
+release.complete(true);
+assertThat(scene.outside.await(rebased)).isEqualTo(3);
+assertThat(scene.outside.await(sorted)).isEqualTo(1);
+});
+}
+
+@Test
+void committersLastRoundWaitsForRoomInItsWorkspace() {
+Scene.small(scene -> {
+scene.replace("", file("1"));
+scene.patch("k0", "a=ok");
+CompletableFuture<Boolean> release = new CompletableFuture<>();
+for (String other : List.of("one", "two")) {
+scene.committer().serve(engine -> engine.node().workspace().with(other, Long.MAX_VALUE, () -> engine.node().await(release)));
+}
+
+CompletableFuture<Long> upload = scene.start(scene.upload(TABLE, "", file("2")));
+scene.outside.sleep(1000);
+assertThat(upload).isNotDone();
+
+release.complete(true);
+assertThat(scene.outside.await(upload)).isEqualTo(3);
+});
+}
+
+@Test
+void descriptionIsChargedForItsColumnsBeforeTheyAreRead() {
+Scene.small(scene -> {
+String names = IntStream.range(0, 400).mapToObj(column -> column + "n".repeat(1000)).collect(Collectors.joining(","));
+scene.replace("", "id," + names, "k" + ",1".repeat(400));
+Charge others = scene.front.engine.budget().open("others");
+others.force(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (1 << 20));
+Runnable describe = () -> scene.call(engine -> engine.tables().describe(TABLE, engine.budget().open("acme")));
+
+assertRefused(ErrorCode.TOO_MANY_REQUESTS, describe);
+others.close();
+describe.run();
+});
+}
 }

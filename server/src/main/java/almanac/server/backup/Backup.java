@@ -1,5 +1,6 @@
 package almanac.server.backup;
 
+import almanac.engine.quota.Crowding;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.mapConcurrent;
 
@@ -67,7 +68,7 @@ public final class Backup {
             Claims.Claim.FAMILY,
             Upload.FAMILY,
             Part.FAMILY,
-            Room.FAMILY,
+            Room.FAMILY, Crowding.Full.FAMILY,
             Sweep.FAMILY,
             Horizon.FAMILY,
             Hold.FAMILY,

@@ -1,5 +1,6 @@
 package almanac.server.copy;
 
+import java.lang.ref.SoftReference;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.DiskWaits;
@@ -77,7 +78,9 @@ public final class CopyFolder implements MappedFiles {
     private final ScheduledExecutorService upkeep = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
 
-    private final ThreadLocal<byte[]> packedRows = ThreadLocal.withInitial(() -> new byte[0]);
+    /** Each thread's buffer for a whole row file, which it keeps only while the heap has room. */
+private final ThreadLocal<SoftReference<byte @Nullable []>> packedRows = ThreadLocal.withInitial(() -> new SoftReference<>(null));
+
     private volatile long failedAtNanos = System.nanoTime() - DOUBT_NANOS;
 
     public CopyFolder(
@@ -357,10 +360,7 @@ public final class CopyFolder implements MappedFiles {
 
     private MemorySegment unpack(FileRef file, Path path, Route route, RowGroups.RowVisitor visitor, Transfer transfer)
             throws IOException {
-        if (packedRows.get().length < file.length()) {
-            packedRows.set(new byte[file.length() + file.length() / 4]);
-        }
-        byte[] bytes = packedRows.get();
+        byte[] bytes = bufferFor(file);
 
         transfer.into((position, piece) -> piece.get(bytes, Math.toIntExact(position), piece.remaining()));
 
@@ -378,7 +378,16 @@ public final class CopyFolder implements MappedFiles {
                 output -> RowGroups.write(file, bytes, visitor, output));
     }
 
-    private MemorySegment write(Path path, long expectedBytes, Offer offer, Consumer<Output> content)
+    private byte[] bufferFor(FileRef file) {
+byte[] bytes = packedRows.get().get();
+if (bytes == null || bytes.length < file.length()) {
+bytes = new byte[file.length() + file.length() / 16];
+packedRows.set(new SoftReference<>(bytes));
+}
+return bytes;
+}
+
+private MemorySegment write(Path path, long expectedBytes, Offer offer, Consumer<Output> content)
             throws IOException {
         Files.deleteIfExists(path);
         try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {

@@ -167,7 +167,7 @@ public final class HttpApi {
     private static Reply permitted(Exchange exchange, Reply reply) {
         try {
             if (reply.status() != Reply.STREAMED.status()) {
-                exchange.requireTokenIfRead();
+                exchange.requireTokenIfRead(); exchange.chargeIfRead(reply);
             }
             return reply;
         } catch (AlmanacException refusal) {

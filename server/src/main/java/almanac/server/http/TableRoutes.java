@@ -62,7 +62,7 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> describe(Exchange exchange) {
         TableName table = exchange.table();
-        return exchange.run(() -> engine.tables().describe(table), found -> {
+        return exchange.run(() -> engine.tables().describe(table, exchange.charge()), found -> {
             Map<String, Object> reply = shape(found.table());
             reply.put("rows", found.rows());
             reply.put("oldest_version", found.oldestVersion());

@@ -1,0 +1,55 @@
+package almanac.engine.upload;
+
+import almanac.engine.Node;
+import almanac.engine.admit.Budget;
+import almanac.engine.catalog.Versioned;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Limits the records of saved parts, which every node holds in memory. Tasks only. */
+final class PartRecords {
+    /** A tenant gets more only while it has less than is free. Half is enough for an upload's most and longest records. */
+    private static final long CLUSTER_BYTES = 48 << 20;
+    /** What a mirror holds for a record beside its value. */
+    private static final int RECORD_BYTES = 250;
+    /** Other builders' parts go unseen for this long. */
+    private static final long COUNT_MILLIS = 1000;
+
+    private final Node node;
+    private final Map<String, Long> byTenant = new HashMap<>();
+    private long allBytes;
+    private long countedMillis = Long.MIN_VALUE / 2;
+
+    PartRecords(Node node) {
+        this.node = node;
+    }
+
+    /** Counts a record that is about to take the place of any with that name. Throws 429 if there is no room. */
+    void admit(String tenant, String name, Part part) {
+        if (node.nowMillis() - countedMillis >= COUNT_MILLIS) {
+            count();
+        }
+        Integer former = node.catalog().get(Part.SIZES, name);
+        long more = (long) Part.FAMILY.encoder().apply(part).length - (former == null ? -RECORD_BYTES : former);
+        if (more > 0 && byTenant.getOrDefault(tenant, 0L) + more > CLUSTER_BYTES - allBytes - more) {
+            throw Budget.tooMany("The records of open uploads' parts may take " + (CLUSTER_BYTES >> 20)
+                    + " MiB, and this tenant has its share of that. Commit or abort some uploads first, or send larger parts.");
+        }
+        byTenant.merge(tenant, more, Long::sum);
+        allBytes += more;
+    }
+
+    /** Those of ended uploads are nobody's, until the cleaner deletes them. */
+    private void count() {
+        Map<Long, String> tenants = new HashMap<>();
+        UploadHead.all(node.catalog()).forEach(head -> tenants.put(head.id(), head.table().tenant()));
+        byTenant.clear();
+        allBytes = 0;
+        for (Versioned<Integer> record : node.catalog().list(Part.SIZES, "")) {
+            long bytes = (long) RECORD_BYTES + record.get();
+            byTenant.merge(tenants.getOrDefault(Part.uploadOf(record), ""), bytes, Long::sum);
+            allBytes += bytes;
+        }
+        countedMillis = node.nowMillis();
+    }
+}
