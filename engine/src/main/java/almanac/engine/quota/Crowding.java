@@ -16,9 +16,9 @@ import java.util.function.IntSupplier;
  */
 public final class Crowding {
     /** Both as measured, with the copies' small files and columns apart, which have a bound of their own. */
-    private static final int RECORD_BYTES = 600;
+    private static final int RECORD_BYTES = 750;
 
-    private static final int COPY_BYTES = 2200;
+    private static final int COPY_BYTES = 1900;
     private static final long CHECK_MILLIS = 250;
     private static final String WORK = "hold the records and copies of more tables";
 

@@ -1,6 +1,8 @@
 package almanac.engine.serve;
 
-import almanac.engine.port.Scheduler;
+import almanac.engine.storage.OpenFiles;
+import almanac.engine.Node;
+
 import almanac.engine.task.Tasks;
 import almanac.format.IndexedRows;
 import almanac.format.KeyKind;
@@ -25,32 +27,34 @@ final class CopyRanges {
 
     private CopyRanges() {}
 
-    /** If a file can't be read, the view goes without: its answers are still right, and lookups report the damage. */
-    static TableView complete(Scheduler scheduler, TableView next, @Nullable TableView last) {
+    /** If the heap has no room or a file can't be read, the view goes without. Its answers are still right, only slower. */
+static TableView complete(Node node, OpenFiles heap, TableView next, @Nullable TableView last) {
         TableView[] view = {next};
         if (next.schema().match() == KeyKind.Match.CIDR) {
-            Tasks.attempt("reading ranges", () -> view[0] = next.withRanges(filterOf(scheduler, next, last)));
+            Tasks.attempt("reading ranges", () -> { RangeFilter filter = filterOf(node, heap, next, last); view[0] = filter == null ? next : next.withRanges(filter); });
         }
         return view[0];
     }
 
-    private static RangeFilter filterOf(Scheduler scheduler, TableView next, @Nullable TableView last) {
+    private static @Nullable RangeFilter filterOf(Node node, OpenFiles heap, TableView next, @Nullable TableView last) {
         RangeFilter kept = last == null ? null : last.ranges();
         if (last != null && kept != null && haveSameData(last, next)) {
             Set<KeyedFile> known = Set.copyOf(files(last, kind -> !kind.deletes()));
             List<KeyedFile> fresh = new ArrayList<>(files(next, kind -> !kind.deletes()));
             fresh.removeAll(known);
             if (!kept.isOutgrownBy(rowsOf(fresh))) {
-                add(scheduler, fresh, null, kept);
+                add(node, fresh, null, kept);
                 return kept;
             }
         }
         List<KeyedFile> all = files(next, kind -> !kind.deletes());
         IndexedRows rows = next.rows();
-        RangeFilter filter =
-                new RangeFilter(rowsOf(all) + (rows == null ? 0 : rows.set().rows()));
-        add(scheduler, all, rows, filter);
-        return filter;
+        long ranges = rowsOf(all) + (rows == null ? 0 : rows.set().rows());
+long bytes = RangeFilter.bytesFor(ranges);
+if (!heap.fitsBesideFiles(bytes - (kept == null ? 0 : kept.bytes()))) { return null; }
+// The copy counts it once it is published.
+heap.countOnHeap(bytes);
+try { RangeFilter filter = new RangeFilter(ranges); add(node, all, rows, filter); return filter; } finally { heap.countOnHeap(-bytes); }
     }
 
     private static boolean haveSameData(TableView last, TableView next) {
@@ -58,8 +62,7 @@ final class CopyRanges {
                 && files(last, Layer.Kind.BASE::equals).equals(files(next, Layer.Kind.BASE::equals));
     }
 
-    private static void add(
-            Scheduler scheduler, List<KeyedFile> files, @Nullable IndexedRows rows, RangeFilter filter) {
+    private static void add( Node node, List<KeyedFile> files, @Nullable IndexedRows rows, RangeFilter filter) {
         List<Runnable> reads = files.stream()
                 .<Runnable>map(file -> () -> filter.add(Records.of(file.records(0, -1))))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -71,11 +74,8 @@ final class CopyRanges {
             int number = file;
             reads.add(() -> rows.file(number).forEachBatch(filter::add));
         }
-        Tasks.forEach(
-                scheduler,
-                reads.size(),
-                FILES_AT_ONCE,
-                read -> scheduler.await(scheduler.compute(() -> {
+        // A keyed file is copied whole.
+Tasks.forEach(node.scheduler(), reads.size(), FILES_AT_ONCE, read -> node.workspace().with("(ranges)", read < files.size() ? 2 * files.get(read).bytes().byteSize() : 0, () -> node.compute(() -> {
                     reads.get(read).run();
                     return true;
                 })));

@@ -1,5 +1,6 @@
 package almanac.engine.serve;
 
+import almanac.format.RangeFilter;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Node;
@@ -124,7 +125,7 @@ final class PropagationWorkflow {
             throw e;
         }
         copy.step = Step.APPLY;
-        publish(base, CopyRanges.complete(node.scheduler(), apply(table, base, layers, files, rows), copy.view), files);
+        publish(base, CopyRanges.complete(node, openFiles, apply(table, base, layers, files, rows), copy.view), files);
     }
 
     /** For an empty copy with a few bytes, all in packs, fetches them with no task, and says so: {@link #run} won't wait for the store. */
@@ -218,7 +219,7 @@ final class PropagationWorkflow {
         copy.view = copy.discarded ? null : view;
         copy.files = Map.copyOf(files);
         copy.base = base;
-        long heapBytes = base.heapBytes;
+        RangeFilter ranges = view.ranges(); long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
         for (KeyedFile file : files.values()) {
             heapBytes += file.bytes().isNative() ? 0 : file.bytes().byteSize();
         }

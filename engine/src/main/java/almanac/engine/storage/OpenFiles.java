@@ -86,7 +86,10 @@ public final class OpenFiles {
         return bytes <= SPILL_BYTES || heldBytes + bytes <= heapShareBytes;
     }
 
-    public CompletableFuture<MemorySegment> spill(byte[] bytes) {
+    /** Whether copies may take so much more for what can't go to the disk. That has a second share, which files leave free. */
+public boolean fitsBesideFiles(long bytes) { return heldBytes + bytes <= 2 * heapShareBytes; }
+
+public CompletableFuture<MemorySegment> spill(byte[] bytes) {
         return disk.spill(bytes);
     }
 

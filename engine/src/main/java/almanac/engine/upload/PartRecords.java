@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.Cbor;
 import almanac.engine.Node;
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Versioned;
@@ -24,20 +25,24 @@ final class PartRecords {
         this.node = node;
     }
 
-    /** Counts a record that is about to take the place of any with that name. Throws 429 if there is no room. */
-    void admit(String tenant, String name, Part part) {
-        if (node.nowMillis() - countedMillis >= COUNT_MILLIS) {
-            count();
-        }
-        Integer former = node.catalog().get(Part.SIZES, name);
-        long more = (long) Part.FAMILY.encoder().apply(part).length - (former == null ? -RECORD_BYTES : former);
-        if (more > 0 && byTenant.getOrDefault(tenant, 0L) + more > CLUSTER_BYTES - allBytes - more) {
-            throw Budget.tooMany("The records of open uploads' parts may take " + (CLUSTER_BYTES >> 20)
+/** Throws 429 unless the tenant may save another part. */
+void requireRoom(String tenant) {
+if (node.nowMillis() - countedMillis >= COUNT_MILLIS) { count(); }
+if (byTenant.getOrDefault(tenant, 0L) >= CLUSTER_BYTES - allBytes) {
+throw Budget.tooMany("The records of open uploads' parts may take " + (CLUSTER_BYTES >> 20)
                     + " MiB, and this tenant has its share of that. Commit or abort some uploads first, or send larger parts.");
-        }
-        byTenant.merge(tenant, more, Long::sum);
-        allBytes += more;
-    }
+}
+}
+
+/** Counts a part that is about to be saved, until the next count finds its record. */
+void expect(String tenant, Received part) {
+add(tenant, Cbor.encode(part).length + Part.INLINE_BYTES);
+}
+
+private void add(String tenant, long valueBytes) {
+byTenant.merge(tenant, RECORD_BYTES + valueBytes, Long::sum);
+allBytes += RECORD_BYTES + valueBytes;
+}
 
     /** Those of ended uploads are nobody's, until the cleaner deletes them. */
     private void count() {
@@ -46,9 +51,7 @@ final class PartRecords {
         byTenant.clear();
         allBytes = 0;
         for (Versioned<Integer> record : node.catalog().list(Part.SIZES, "")) {
-            long bytes = (long) RECORD_BYTES + record.get();
-            byTenant.merge(tenants.getOrDefault(Part.uploadOf(record), ""), bytes, Long::sum);
-            allBytes += bytes;
+            add(tenants.getOrDefault(Part.uploadOf(record), ""), record.get());
         }
         countedMillis = node.nowMillis();
     }

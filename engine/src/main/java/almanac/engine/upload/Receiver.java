@@ -32,7 +32,7 @@ final class Receiver {
 
     private final Node node;
     private final Outbox outbox;
-    private final Quotas quotas;
+    private final Quotas quotas; private final PartRecords partRecords;
     private final Upload upload;
     private final ObjectWriter objects;
     private final Arrivals arrivals; private final Staging staging;
@@ -44,7 +44,7 @@ final class Receiver {
     Receiver(Node node, Workshop workshop, Upload upload, ObjectWriter objects, Arrivals arrivals) {
         this.node = node;
         this.outbox = workshop.outbox();
-        this.quotas = workshop.quotas();
+        this.quotas = workshop.quotas(); this.partRecords = workshop.partRecords();
         this.upload = upload;
         this.objects = objects;
         this.arrivals = arrivals; this.staging = arrivals.staging;
@@ -59,7 +59,9 @@ final class Receiver {
      * @param check throws once the upload has no chance any more
      */
     Received receive(Intake intake, Schema schema, long earlierBytes, Runnable check) {
-        long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
+        boolean getsRecord = upload.resumable() && upload.progress().state() == Upload.State.OPEN;
+if (getsRecord) { partRecords.requireRoom(upload.table().tenant()); }
+long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
         RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(likeness.viewFor(schema)));
         Repeats repeats = new Repeats();
         LineNumbers lines = LineNumbers.NONE;
@@ -87,8 +89,9 @@ final class Receiver {
             if (repeated != null && upload.resumable() && repeated.length() > Part.INLINE_BYTES) {
                 repeated = objects.save(Address.Kind.PART, repeated);
             }
-            return new Received(
-                    saved, rows, lines, node.await(reading.end()), repeated, LastFiles.fingerprint(intake.dialect()));
+            Received received = new Received(saved, rows, lines, node.await(reading.end()), repeated, LastFiles.fingerprint(intake.dialect()));
+if (getsRecord) { partRecords.expect(upload.table().tenant(), received); }
+return received;
         } catch (CorruptFileException e) {
             likeness.stop();
             throw previous.damaged();

@@ -1,5 +1,13 @@
 package almanac.engine.simulation;
 
+import almanac.engine.upload.Part;
+import almanac.engine.port.Encoding;
+import almanac.engine.port.Body;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.Ids;
+import almanac.engine.Caller;
+import java.util.Collections;
 import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import static almanac.engine.simulation.Scene.TABLE;
@@ -170,5 +178,33 @@ assertRefused(ErrorCode.TOO_MANY_REQUESTS, describe);
 others.close();
 describe.run();
 });
+}
+
+
+@Test
+void recordsOfOneTenantsPartsStopAtItsShare() {
+Scene.small(scene -> {
+TableName other = new TableName("other", "t");
+long full = open(scene, TABLE, "");
+long next = open(scene, TABLE, "");
+long others = open(scene, other, "");
+// Few and long, in place of some 40,000 real ones.
+Part part = new Part(null, 0, Collections.nCopies(200_000, 1 << 20), false);
+IntStream.rangeClosed(1, 26).forEach(number -> scene.call(engine -> {
+Catalog catalog = engine.node().catalog();
+return catalog.swap(new Transaction().replace(catalog.read(Part.FAMILY, Ids.text(full) + "/" + number), part));
+}));
+
+assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> putPart(scene, TABLE, next));
+putPart(scene, other, others);
+scene.call(engine -> engine.builder().log().abort(TABLE, full));
+scene.outside.sleep(1100);
+putPart(scene, TABLE, next);
+});
+}
+
+private static void putPart(Scene scene, TableName table, long upload) {
+Body body = ((Intent.Replace) scene.upload(table, "", "id,a", "k,1").intent).parts().getFirst().body(scene.outside, 0, false);
+scene.call(engine -> engine.builder().parts().putPart(table, new Caller("", "part"), upload, 1, body, Encoding.PLAIN));
 }
 }
