@@ -24,7 +24,7 @@ Slices also allow for the average width of the rows in keyed files. Sizing parti
 ## Cost
 
 A round over wide rows is begun several times. What a given-up attempt saved stays until the upload's other runs go. A message between nodes has a new field.
-The bounds are for each upload, and are not charged to the node's budget, so many such uploads at once still add up.
+Many such uploads at once [share a bound](work-of-many-uploads-at-once.md).
 
 ## Test
 

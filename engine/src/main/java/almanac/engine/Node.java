@@ -46,7 +46,8 @@ public record Node(
         StoredFiles files,
         LayerReader layers,
         FileRows fileRows,
-        Snapshots snapshots, Workspace workspace) {
+        Snapshots snapshots,
+        Workspace workspace) {
 
     public static Node of(
             String id,
@@ -83,7 +84,8 @@ public record Node(
                 files,
                 layers,
                 new FileRows(id, scheduler, calls, members, catalog, layers),
-                new Snapshots(scheduler, files, settings), new Workspace(scheduler, 2 * settings.cacheBytes()));
+                new Snapshots(scheduler, files, settings),
+                new Workspace(scheduler, 2 * settings.cacheBytes()));
     }
 
     public Settings.Sizes sizes() {

@@ -25,7 +25,8 @@ public final class IndexWriter {
 
     private static final int KEPT_BYTES = 4 << 20;
 
-private final int keptBytes; private final IndexLayout layout;
+    private final int keptBytes;
+    private final IndexLayout layout;
     private final KeyHash hash;
     private final List<Hashes> sources;
     private final byte[] lines;
@@ -40,9 +41,12 @@ private final int keptBytes; private final IndexLayout layout;
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping loads.
     private int loaded;
 
-    public IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources) { this(layout, hash, sources, KEPT_BYTES); }
+    public IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources) {
+        this(layout, hash, sources, KEPT_BYTES);
+    }
 
-IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources, int keptBytes) { this.keptBytes = keptBytes;
+    IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources, int keptBytes) {
+        this.keptBytes = keptBytes;
         this.layout = layout;
         this.hash = hash;
         this.sources = sources;
@@ -55,28 +59,39 @@ IndexWriter(IndexLayout layout, KeyHash hash, List<Hashes> sources, int keptByte
     public void write(int file, Output output) {
         List<byte[]> lists = new ArrayList<>();
         List<Slice> partitions = new Slice(layout.fileBits, file).split(layout.partitionBits);
-long listBytes = 0;
-for (Slice partition : partitions) { byte[] list = index(partition);
+        long listBytes = 0;
+        for (Slice partition : partitions) {
+            byte[] list = index(partition);
             for (int line = 0, at = 0; line < layout.lines; line++, at += IndexLayout.LINE_BYTES) {
                 FileLayout.INTS.set(
                         lines, at + IndexLayout.CHECKED_BYTES, layout.check(partition.index(), line, lines, at));
             }
             output.write(lines, lines.length);
             listBytes += list.length;
-if (listBytes <= keptBytes) { lists.add(list); } }
-for (int number = 0; number < partitions.size(); number++) {
-byte[] list = number < lists.size() ? lists.get(number) : index(partitions.get(number));
-output.write(list, list.length);
-} }
+            if (listBytes <= keptBytes) {
+                lists.add(list);
+            }
+        }
+        for (int number = 0; number < partitions.size(); number++) {
+            byte[] list = number < lists.size() ? lists.get(number) : index(partitions.get(number));
+            output.write(list, list.length);
+        }
+    }
 
-/** Fills the lines, and returns the list of duplicates. */
-private byte[] index(Slice partition) { Arrays.fill(lines, (byte) 0); Arrays.fill(filters, 0); Encoder out = new Encoder().skip(2 * Integer.BYTES);
-for (Slice bucket : partition.split(RowHashes.BUCKET_BITS)) {
-addBucket(bucket.index());
-// A key's rows are all in one bucket, and as objects they take many times their bytes.
-duplicates.forEach((key, rows) -> Records.write(key.bytes(), rows.encode(), out)); duplicates.clear(); collisions.clear();
-}
-return sealed(out); }
+    /** Fills the lines, and returns the list of duplicates. */
+    private byte[] index(Slice partition) {
+        Arrays.fill(lines, (byte) 0);
+        Arrays.fill(filters, 0);
+        Encoder out = new Encoder().skip(2 * Integer.BYTES);
+        for (Slice bucket : partition.split(RowHashes.BUCKET_BITS)) {
+            addBucket(bucket.index());
+            // A key's rows are all in one bucket, and as objects they take many times their bytes.
+            duplicates.forEach((key, rows) -> Records.write(key.bytes(), rows.encode(), out));
+            duplicates.clear();
+            collisions.clear();
+        }
+        return sealed(out);
+    }
 
     private void addBucket(int bucket) {
         // Each file has a small piece, so their cache misses are made to overlap.

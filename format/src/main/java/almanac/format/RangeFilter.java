@@ -42,11 +42,16 @@ public final class RangeFilter {
     private final AtomicLong v6Levels = new AtomicLong();
 
     public RangeFilter(long expectedRanges) {
-        words = new long[(int) (bytesFor(expectedRanges) / Long.BYTES)]; }
+        words = new long[(int) (bytesFor(expectedRanges) / Long.BYTES)];
+    }
 
-public static long bytesFor(long expectedRanges) { return (long) Long.BYTES * Math.clamp(expectedRanges / RANGES_PER_WORD, MIN_WORDS, MAX_WORDS); }
+    public static long bytesFor(long expectedRanges) {
+        return (long) Long.BYTES * Math.clamp(expectedRanges / RANGES_PER_WORD, MIN_WORDS, MAX_WORDS);
+    }
 
-public long bytes() { return (long) Long.BYTES * words.length; }
+    public long bytes() {
+        return (long) Long.BYTES * words.length;
+    }
 
     /** Whether so many more ranges would make it worth starting a larger one. */
     public boolean isOutgrownBy(long more) {

@@ -51,26 +51,33 @@ public final class RecordSorter {
     }
 
     /** All its records as one keyed file, with no buffer in between. Only if some key has several are they sorted twice. */
-public FileRef toFile(Choice choice) {
-int rows = Arrays.stream(slices).mapToInt(RecordSorter::count).sum();
-return toFile(choice, rows, Math.toIntExact(bytes()));
-}
+    public FileRef toFile(Choice choice) {
+        int rows = Arrays.stream(slices).mapToInt(RecordSorter::count).sum();
+        return toFile(choice, rows, Math.toIntExact(bytes()));
+    }
 
-private FileRef toFile(Choice choice, int mostRows, int mostBytes) {
-int[] rows = {0};
-int[] bytes = {0};
-KeyedFileWriter writer = new KeyedFileWriter(0, false, mostRows, mostBytes);
-visit(Slice.ALL, choice, (keyHash, at) -> {
-writer.add(keyHash, at.array(), at.start(), at.length());
-rows[0]++;
-bytes[0] += at.length();
-});
-return rows[0] == mostRows ? FileRef.inlineKeyed(writer.finish()) : toFile(choice, rows[0], bytes[0]);
-}
+    private FileRef toFile(Choice choice, int mostRows, int mostBytes) {
+        int[] rows = {0};
+        int[] bytes = {0};
+        KeyedFileWriter writer = new KeyedFileWriter(0, false, mostRows, mostBytes);
+        visit(Slice.ALL, choice, (keyHash, at) -> {
+            writer.add(keyHash, at.array(), at.start(), at.length());
+            rows[0]++;
+            bytes[0] += at.length();
+        });
+        return rows[0] == mostRows ? FileRef.inlineKeyed(writer.finish()) : toFile(choice, rows[0], bytes[0]);
+    }
 
-private static int count(Encoder records) { int count = 0; for (Records at = Records.of(records); at.next(); ) { count++; } return count; }
+    private static int count(Encoder records) {
+        int count = 0;
+        for (Records at = Records.of(records); at.next(); ) {
+            count++;
+        }
+        return count;
+    }
 
-private void visit(Encoder records, Choice choice, Visitor visitor) { int count = count(records);
+    private void visit(Encoder records, Choice choice, Visitor visitor) {
+        int count = count(records);
         // Each is as many bits of the hash as fit, in signed order, above where its record starts.
         int startBits = Integer.SIZE - Integer.numberOfLeadingZeros(records.size());
         long startMask = (1L << startBits) - 1;

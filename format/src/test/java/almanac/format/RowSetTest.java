@@ -57,11 +57,13 @@ class RowSetTest {
                 hashes.add(new IndexWriter.Hashes(made, MemorySegment.ofArray(pairs.toBytes())));
             }
             IndexLayout layout = new IndexLayout(set, groups, positionBytes);
-List<byte[]> firstFiles = new ArrayList<>();
-for (int keptBytes : new int[] {0, Integer.MAX_VALUE}) {
-written(output -> new IndexWriter(layout, hash, hashes, keptBytes).write(0, output), firstFiles);
-}
-assertThat(firstFiles.getFirst()).as("with the duplicates found a second time").isEqualTo(firstFiles.getLast());
+            List<byte[]> firstFiles = new ArrayList<>();
+            for (int keptBytes : new int[] {0, Integer.MAX_VALUE}) {
+                written(output -> new IndexWriter(layout, hash, hashes, keptBytes).write(0, output), firstFiles);
+            }
+            assertThat(firstFiles.getFirst())
+                    .as("with the duplicates found a second time")
+                    .isEqualTo(firstFiles.getLast());
             rows = new IndexedRows(
                     set,
                     layout,

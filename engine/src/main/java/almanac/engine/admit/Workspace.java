@@ -1,6 +1,5 @@
 package almanac.engine.admit;
 
-import org.jspecify.annotations.Nullable;
 import almanac.engine.port.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory for the steps of work that has been admitted, or that nobody asked for: a sort, a partition of a rebase, a
@@ -18,10 +18,9 @@ import java.util.function.Supplier;
  */
 public final class Workspace {
     /** The owner of steps that only read row files, and end soon. */
-public static final String ROW_FILES = "(row files)";
+    public static final String ROW_FILES = "(row files)";
 
-
-private record Step(long bytes, CompletableFuture<Boolean> begun) {}
+    private record Step(long bytes, CompletableFuture<Boolean> begun) {}
 
     private final Scheduler scheduler;
     private final long ownerBytes;
@@ -80,7 +79,9 @@ private record Step(long bytes, CompletableFuture<Boolean> begun) {}
 
     private Map.@Nullable Entry<String, Deque<Step>> next() {
         return waiting.entrySet().stream()
-                .filter(line -> held.getOrDefault(line.getKey(), 0L) + line.getValue().element().bytes() <= ownerBytes)
+                .filter(line -> held.getOrDefault(line.getKey(), 0L)
+                                + line.getValue().element().bytes()
+                        <= ownerBytes)
                 .findFirst()
                 .orElse(null);
     }

@@ -1,11 +1,11 @@
 package almanac.engine.quota;
 
-import almanac.engine.catalog.Placement;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Permits;
@@ -67,8 +67,11 @@ public final class Allowances {
             return () -> {};
         }
         // A name with holders has an upload that was let in, and whose accepted commit must end.
-if ((amounts.containsKey(Growth.TABLES) || amounts.containsKey(Growth.NAMES)) && !node.catalog().has(Placement.FAMILY.key(table.toString()))) { Crowding.requireRoom(node); }
-long deadline = node.nowMillis() + PATIENCE_MILLIS;
+        if ((amounts.containsKey(Growth.TABLES) || amounts.containsKey(Growth.NAMES))
+                && !node.catalog().has(Placement.FAMILY.key(table.toString()))) {
+            Crowding.requireRoom(node);
+        }
+        long deadline = node.nowMillis() + PATIENCE_MILLIS;
         Account account = accounts.computeIfAbsent(table.tenant(), Account::new);
         account.users++;
         try {

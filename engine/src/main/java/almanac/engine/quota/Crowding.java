@@ -1,14 +1,14 @@
 package almanac.engine.quota;
 
-import java.util.stream.Stream;
-import almanac.engine.Role;
 import almanac.engine.Node;
+import almanac.engine.Role;
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Tasks;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * Stops new tables before they fill a heap. Every record of the map and every copy takes some that no cache can give
@@ -23,7 +23,8 @@ public final class Crowding {
     private static final String WORK = "hold the records and copies of more tables";
 
     /** Marks a node, by its id. */
-    public record Full(long heapBytes) { public static final Family<Full> FAMILY = Family.of("full/", Full.class);
+    public record Full(long heapBytes) {
+        public static final Family<Full> FAMILY = Family.of("full/", Full.class);
     }
 
     private Crowding() {}
@@ -51,8 +52,9 @@ public final class Crowding {
     /** Throws 429 while any node that is alive is full. */
     static void requireRoom(Node node) {
         for (Versioned<Full> mark : node.catalog().list(Full.FAMILY, "")) {
-            boolean isMember = Stream.of(Role.values()).anyMatch(role -> node.members().with(role).contains(mark.name()));
-if (isMember && node.members().isLive(mark.name())) {
+            boolean isMember = Stream.of(Role.values())
+                    .anyMatch(role -> node.members().with(role).contains(mark.name()));
+            if (isMember && node.members().isLive(mark.name())) {
                 throw refusal(mark.name(), mark.get().heapBytes());
             }
         }

@@ -258,20 +258,25 @@ public final class Rebaser {
             // Partitions that were done here beside the holders would ask those for rows, and take more of their cores.
             int atOnce = hosts.isEmpty() ? atOnceHere : Math.min(hosts.size(), 4 * atOnceHere);
             // Edits wait for the committer, so it doesn't wait behind the builder's work for the same tenant.
-String owner = objects == null ? name.tenant() + " (commits)" : name.tenant();
-Tasks.forEach(node.scheduler(), 1 << partitionBits, atOnce, partition -> node.workspace().run(owner, round.heldBytes(node.sizes()), () -> {
-                Round.Met met = meet(partition);
-                writtenBytes += met.bytes();
-                if (writtenBytes > packBytes) {
-                    throw new TooWideException();
-                }
-                keys += met.keys();
-                counts = counts.plus(met.counts());
-                storedBelow = Math.min(storedBelow, met.storedBelow());
-                holdsUntilMillis = Math.min(holdsUntilMillis, met.holdsUntilMillis());
-                entries.add(partition, met.entries());
-                notes.add(partition, met.notes());
-                fates.add(partition, met.fates()); }));
+            String owner = objects == null ? name.tenant() + " (commits)" : name.tenant();
+            Tasks.forEach(
+                    node.scheduler(),
+                    1 << partitionBits,
+                    atOnce,
+                    partition -> node.workspace().run(owner, round.heldBytes(node.sizes()), () -> {
+                        Round.Met met = meet(partition);
+                        writtenBytes += met.bytes();
+                        if (writtenBytes > packBytes) {
+                            throw new TooWideException();
+                        }
+                        keys += met.keys();
+                        counts = counts.plus(met.counts());
+                        storedBelow = Math.min(storedBelow, met.storedBelow());
+                        holdsUntilMillis = Math.min(holdsUntilMillis, met.holdsUntilMillis());
+                        entries.add(partition, met.entries());
+                        notes.add(partition, met.notes());
+                        fates.add(partition, met.fates());
+                    }));
             Rebased soFar = round.soFar();
             return soFar.and(
                     round.table(),

@@ -42,8 +42,8 @@ record Round(
 
     /** A round with a partition that is too wide is repeated with so many more bits. */
     private static final int FINER_BITS = 2;
-/** A row is read, gathered into notes and a report, and then copied into their files. */
-private static final int COPIES = 8;
+    /** A row is read, gathered into notes and a report, and then copied into their files. */
+    private static final int COPIES = 8;
 
     /**
      * What came of one partition. Its files are in memory.
@@ -90,12 +90,15 @@ private static final int COPIES = 8;
     }
 
     /** About the most memory that a partition takes. It is less only where all the files that it may read are small. */
-long heldBytes(Settings.Sizes sizes) {
-long readable = table.bytes() + replacement.file().bytes() + Run.bytes(table.base().notes()) + Run.bytes(replacement.carried());
-return Math.min(sizes.runFileBytes(), COPIES * readable);
-}
+    long heldBytes(Settings.Sizes sizes) {
+        long readable = table.bytes()
+                + replacement.file().bytes()
+                + Run.bytes(table.base().notes())
+                + Run.bytes(replacement.carried());
+        return Math.min(sizes.runFileBytes(), COPIES * readable);
+    }
 
-/** The same round, once the report is known to stop at that place or before. */
+    /** The same round, once the report is known to stop at that place or before. */
     Round storingBelow(long place) {
         return new Round(table, replacement, soFar.withoutRuns(place), runs, named, corrects, leastBits);
     }

@@ -1,8 +1,7 @@
 package almanac.engine.serve;
 
-import almanac.engine.storage.OpenFiles;
 import almanac.engine.Node;
-
+import almanac.engine.storage.OpenFiles;
 import almanac.engine.task.Tasks;
 import almanac.format.IndexedRows;
 import almanac.format.KeyKind;
@@ -28,10 +27,13 @@ final class CopyRanges {
     private CopyRanges() {}
 
     /** If the heap has no room or a file can't be read, the view goes without. Its answers are still right, only slower. */
-static TableView complete(Node node, OpenFiles heap, TableView next, @Nullable TableView last) {
+    static TableView complete(Node node, OpenFiles heap, TableView next, @Nullable TableView last) {
         TableView[] view = {next};
         if (next.schema().match() == KeyKind.Match.CIDR) {
-            Tasks.attempt("reading ranges", () -> { RangeFilter filter = filterOf(node, heap, next, last); view[0] = filter == null ? next : next.withRanges(filter); });
+            Tasks.attempt("reading ranges", () -> {
+                RangeFilter filter = filterOf(node, heap, next, last);
+                view[0] = filter == null ? next : next.withRanges(filter);
+            });
         }
         return view[0];
     }
@@ -50,11 +52,19 @@ static TableView complete(Node node, OpenFiles heap, TableView next, @Nullable T
         List<KeyedFile> all = files(next, kind -> !kind.deletes());
         IndexedRows rows = next.rows();
         long ranges = rowsOf(all) + (rows == null ? 0 : rows.set().rows());
-long bytes = RangeFilter.bytesFor(ranges);
-if (!heap.fitsBesideFiles(bytes - (kept == null ? 0 : kept.bytes()))) { return null; }
-// The copy counts it once it is published.
-heap.countOnHeap(bytes);
-try { RangeFilter filter = new RangeFilter(ranges); add(node, all, rows, filter); return filter; } finally { heap.countOnHeap(-bytes); }
+        long bytes = RangeFilter.bytesFor(ranges);
+        if (!heap.fitsBesideFiles(bytes - (kept == null ? 0 : kept.bytes()))) {
+            return null;
+        }
+        // The copy counts it once it is published.
+        heap.countOnHeap(bytes);
+        try {
+            RangeFilter filter = new RangeFilter(ranges);
+            add(node, all, rows, filter);
+            return filter;
+        } finally {
+            heap.countOnHeap(-bytes);
+        }
     }
 
     private static boolean haveSameData(TableView last, TableView next) {
@@ -62,7 +72,7 @@ try { RangeFilter filter = new RangeFilter(ranges); add(node, all, rows, filter)
                 && files(last, Layer.Kind.BASE::equals).equals(files(next, Layer.Kind.BASE::equals));
     }
 
-    private static void add( Node node, List<KeyedFile> files, @Nullable IndexedRows rows, RangeFilter filter) {
+    private static void add(Node node, List<KeyedFile> files, @Nullable IndexedRows rows, RangeFilter filter) {
         List<Runnable> reads = files.stream()
                 .<Runnable>map(file -> () -> filter.add(Records.of(file.records(0, -1))))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -75,10 +85,20 @@ try { RangeFilter filter = new RangeFilter(ranges); add(node, all, rows, filter)
             reads.add(() -> rows.file(number).forEachBatch(filter::add));
         }
         // A keyed file is copied whole.
-Tasks.forEach(node.scheduler(), reads.size(), FILES_AT_ONCE, read -> node.workspace().with("(ranges)", read < files.size() ? 2 * files.get(read).bytes().byteSize() : 0, () -> node.compute(() -> {
-                    reads.get(read).run();
-                    return true;
-                })));
+        Tasks.forEach(
+                node.scheduler(),
+                reads.size(),
+                FILES_AT_ONCE,
+                read -> node.workspace()
+                        .with(
+                                "(ranges)",
+                                read < files.size()
+                                        ? 2 * files.get(read).bytes().byteSize()
+                                        : 0,
+                                () -> node.compute(() -> {
+                                    reads.get(read).run();
+                                    return true;
+                                })));
     }
 
     private static List<KeyedFile> files(TableView view, Predicate<Layer.Kind> wanted) {

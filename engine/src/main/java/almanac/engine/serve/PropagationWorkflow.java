@@ -1,6 +1,5 @@
 package almanac.engine.serve;
 
-import almanac.format.RangeFilter;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Node;
@@ -17,6 +16,7 @@ import almanac.format.IndexedRows;
 import almanac.format.KeyedFile;
 import almanac.format.Layer;
 import almanac.format.OpenLayer;
+import almanac.format.RangeFilter;
 import almanac.format.RowSet;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -219,7 +219,8 @@ final class PropagationWorkflow {
         copy.view = copy.discarded ? null : view;
         copy.files = Map.copyOf(files);
         copy.base = base;
-        RangeFilter ranges = view.ranges(); long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
+        RangeFilter ranges = view.ranges();
+        long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
         for (KeyedFile file : files.values()) {
             heapBytes += file.bytes().isNative() ? 0 : file.bytes().byteSize();
         }

@@ -87,9 +87,11 @@ public final class OpenFiles {
     }
 
     /** Whether copies may take so much more for what can't go to the disk. That has a second share, which files leave free. */
-public boolean fitsBesideFiles(long bytes) { return heldBytes + bytes <= 2 * heapShareBytes; }
+    public boolean fitsBesideFiles(long bytes) {
+        return heldBytes + bytes <= 2 * heapShareBytes;
+    }
 
-public CompletableFuture<MemorySegment> spill(byte[] bytes) {
+    public CompletableFuture<MemorySegment> spill(byte[] bytes) {
         return disk.spill(bytes);
     }
 

@@ -1,6 +1,5 @@
 package almanac.engine.upkeep;
 
-import java.util.Optional;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.history.Remnant;
@@ -18,6 +17,7 @@ import almanac.format.Table;
 import almanac.format.Value;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +63,9 @@ final class RemnantWriter {
                 new Remnant(name, input, null).save(node);
             } else if (successor != null && before.snapshot().edits().contains(input)) {
                 long bytes = 3 * Math.min(input.bytes(), node.sizes().runFileBytes());
-Remnant.Rest rest = node.workspace().with("(remnants)", bytes, () -> Optional.ofNullable(restOf(input, successor))).orElse(null);
+                Remnant.Rest rest = node.workspace()
+                        .with("(remnants)", bytes, () -> Optional.ofNullable(restOf(input, successor)))
+                        .orElse(null);
                 if (rest != null) {
                     new Remnant(name, input, rest).save(node);
                 }

@@ -1,12 +1,12 @@
 package almanac.engine.upload;
 
-import java.util.List;
-import java.util.ArrayList;
-import almanac.format.FileRef;
-import almanac.format.Address;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.serve.Staging;
+import almanac.format.Address;
+import almanac.format.FileRef;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What a builder knows of one upload across its parts. All of it can be worked out again. */
@@ -16,7 +16,8 @@ final class Arrivals implements AutoCloseable {
     final PreviousFile previous;
     final HeadStart headStart;
     private final Map<Integer, Long> bytesByPart = new HashMap<>();
-    private final List<Runnable> releases = new ArrayList<>(); private long bytes;
+    private final List<Runnable> releases = new ArrayList<>();
+    private long bytes;
 
     Arrivals(
             Staging staging,
@@ -42,15 +43,21 @@ final class Arrivals implements AutoCloseable {
     }
 
     /** Files that were not saved stay in memory until the upload ends, so later uploads must find that room taken. */
-void hold(Outbox outbox, List<FileRef> files) {
-long inline = files.stream().filter(file -> file.address() instanceof Address.Inline).mapToLong(FileRef::length).sum();
-if (inline > 0) {
-outbox.gather(inline);
-releases.add(() -> outbox.gather(-inline));
-}
-}
+    void hold(Outbox outbox, List<FileRef> files) {
+        long inline = files.stream()
+                .filter(file -> file.address() instanceof Address.Inline)
+                .mapToLong(FileRef::length)
+                .sum();
+        if (inline > 0) {
+            outbox.gather(inline);
+            releases.add(() -> outbox.gather(-inline));
+        }
+    }
 
-@Override public void close() { releases.forEach(Runnable::run); releases.clear();
+    @Override
+    public void close() {
+        releases.forEach(Runnable::run);
+        releases.clear();
         likeness.stop();
         previous.close();
         headStart.close();

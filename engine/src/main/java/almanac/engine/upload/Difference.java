@@ -47,8 +47,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class Difference {
     private static final int AT_ONCE = 32;
-/** A partition is in buffers that grow, with a hash for each row, and then in its file. */
-private static final int COPIES = 4;
+    /** A partition is in buffers that grow, with a hash for each row, and then in its file. */
+    private static final int COPIES = 4;
 
     private static final int LOOKUP_BYTES = 4 << 20;
     private static final int KEYS_AT_ONCE = 256;
@@ -108,7 +108,11 @@ private static final int COPIES = 4;
         long lacking = previous.file().rows() - shared;
         RecordSorter gone = sorterFor(bytesOf(previous.file(), lacking) / 2);
         findGone(isCountSure ? lacking : Long.MAX_VALUE, gone);
-        Run deletes = runOf(gone, objects, onSaved, (slice, out) ->
+        Run deletes = runOf(
+                gone,
+                objects,
+                onSaved,
+                (slice, out) ->
                         gone.visit(slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED)));
         Run run = new Run(inserts.inserts(), deletes.deletes(), 0);
         if (isCountSure && run.deletes().rows() != lacking) {
@@ -293,17 +297,28 @@ private static final int COPIES = 4;
                 }));
     }
 
-/** The files of a sorter's keys. Each partition is one thread's work, and holds its room until it is saved. */
-private Run runOf(RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved, BiConsumer<Slice, RunBuffer> work) {
-long bytes = keys.bytes();
-int most = node.sizes().runFileBytes();
-int bits = Math.min(keys.bits(), Slice.bitsToSplit(bytes, Math.clamp(bytes / AT_ONCE, most / 16, most / 4)));
-RunWriter run = new RunWriter(node, () -> objects, view.hash(), bits).ofDifference(true).announcing(onSaved);
-Tasks.forEach(node.scheduler(), 1 << bits, AT_ONCE, partition -> node.workspace().run("(differences)", COPIES * (bytes >> bits), () -> run.add(partition, previous.local().compute(() -> {
-RunBuffer out = new RunBuffer();
-work.accept(new Slice(bits, partition), out);
-return out;
-}))));
-return run.finish();
-}
+    /** The files of a sorter's keys. Each partition is one thread's work, and holds its room until it is saved. */
+    private Run runOf(
+            RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved, BiConsumer<Slice, RunBuffer> work) {
+        long bytes = keys.bytes();
+        int most = node.sizes().runFileBytes();
+        int bits = Math.min(keys.bits(), Slice.bitsToSplit(bytes, Math.clamp(bytes / AT_ONCE, most / 16, most / 4)));
+        RunWriter run = new RunWriter(node, () -> objects, view.hash(), bits)
+                .ofDifference(true)
+                .announcing(onSaved);
+        Tasks.forEach(
+                node.scheduler(),
+                1 << bits,
+                AT_ONCE,
+                partition -> node.workspace()
+                        .run(
+                                "(differences)",
+                                COPIES * (bytes >> bits),
+                                () -> run.add(partition, previous.local().compute(() -> {
+                                    RunBuffer out = new RunBuffer();
+                                    work.accept(new Slice(bits, partition), out);
+                                    return out;
+                                }))));
+        return run.finish();
+    }
 }

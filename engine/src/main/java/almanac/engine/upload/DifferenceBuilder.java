@@ -58,10 +58,19 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
             RoaringBitmap repeated = repeats.rows();
             IndexedRows rows = requireNonNull(local.view().rows());
             Tasks.forEach(node.scheduler(), rows.set().files().size(), FILES_AT_ONCE, index -> {
-                if (repeated.intersects(rows.firstRow(index), rows.firstRow(index + 1))) { node.workspace().run(upload.table().tenant(), rows.set().files().get(index).length(), () -> { List<RowFile.Frames> copied = local.compute(
-                            () -> new StandingRows(local.view()).ofRowFile(index, row -> repeated.contains((int) row)));
-                    adding.with(() -> {
-                        copied.forEach(writer::add); return true; }); });
+                if (repeated.intersects(rows.firstRow(index), rows.firstRow(index + 1))) {
+                    node.workspace()
+                            .run(
+                                    upload.table().tenant(),
+                                    rows.set().files().get(index).length(),
+                                    () -> {
+                                        List<RowFile.Frames> copied = local.compute(() -> new StandingRows(local.view())
+                                                .ofRowFile(index, row -> repeated.contains((int) row)));
+                                        adding.with(() -> {
+                                            copied.forEach(writer::add);
+                                            return true;
+                                        });
+                                    });
                 }
             });
             return new RowSet(Stream.concat(fresh.files().stream(), writer.finish().stream())
@@ -80,6 +89,14 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
             return false;
         }
         FileRef first = fresh.files().getFirst();
-        return node.workspace().with(upload.table().tenant(), first.length(), () -> arrivals.likeness.looksAlike(table, node.await(node.files().readOnce(first, ObjectStore.Lane.BULK)), RowFile.HEADER_BYTES)) && arrivals.previous.tryToOpen(table) != null;
+        return node.workspace()
+                        .with(
+                                upload.table().tenant(),
+                                first.length(),
+                                () -> arrivals.likeness.looksAlike(
+                                        table,
+                                        node.await(node.files().readOnce(first, ObjectStore.Lane.BULK)),
+                                        RowFile.HEADER_BYTES))
+                && arrivals.previous.tryToOpen(table) != null;
     }
 }

@@ -1,10 +1,10 @@
 package almanac.engine.upload;
 
-import almanac.engine.admit.Workspace;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Node;
+import almanac.engine.admit.Workspace;
 import almanac.engine.port.ObjectStore;
 import almanac.format.FileRef;
 import almanac.format.RowFile;
@@ -41,9 +41,11 @@ final class DuplicateLines {
         for (int index = 0; index < files.size(); index++) {
             while (ahead.size() < FILES_AT_ONCE && index + ahead.size() < files.size()) {
                 FileRef file = files.get(index + ahead.size()).file();
-                ahead.add(node.scheduler().spawn(() -> node.workspace().with(Workspace.ROW_FILES, file.length(), () -> {
-byte[] bytes = node.await(node.files().readOnce(file, ObjectStore.Lane.BULK));
-return node.compute(() -> hits(file, bytes, wanted)); })));
+                ahead.add(node.scheduler()
+                        .spawn(() -> node.workspace().with(Workspace.ROW_FILES, file.length(), () -> {
+                            byte[] bytes = node.await(node.files().readOnce(file, ObjectStore.Lane.BULK));
+                            return node.compute(() -> hits(file, bytes, wanted));
+                        })));
             }
             Located file = files.get(index);
             for (Hit hit : node.await(ahead.remove())) {

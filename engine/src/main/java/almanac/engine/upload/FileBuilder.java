@@ -1,6 +1,5 @@
 package almanac.engine.upload;
 
-import java.util.function.Supplier;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore.Lane;
@@ -29,12 +28,13 @@ import almanac.format.Value;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Makes a table's file out of the rows that an upload received: one keyed file if they are few, and otherwise a row set. */
 final class FileBuilder {
     private static final int READS_AT_ONCE = 8;
-/** Rows are held as they are read, in buffers that grow, and in the file that they become. */
-private static final int COPIES = 4;
+    /** Rows are held as they are read, in buffers that grow, and in the file that they become. */
+    private static final int COPIES = 4;
 
     /** Such a slice is sorted within a core's cache. */
     private static final int SORTED_SLICE_BYTES = 128 << 10;
@@ -65,10 +65,10 @@ private static final int COPIES = 4;
     FileLayer keyed(RowSet rows, boolean endsWithLineBreak, Permits sorts, ObjectWriter objects) {
         boolean isTiny = rows.recordBytes() <= node.sizes().sliceBytes();
         Supplier<FileRef> build = () -> node.workspace().with(table.tenant(), COPIES * rows.recordBytes(), () -> {
-FileRef file = sort(rows.files());
-return file.length() <= node.sizes().inlineBytes() ? file : objects.save(Address.Kind.BASE, file);
-});
-FileRef saved = isTiny ? build.get() : sorts.with(build);
+            FileRef file = sort(rows.files());
+            return file.length() <= node.sizes().inlineBytes() ? file : objects.save(Address.Kind.BASE, file);
+        });
+        FileRef saved = isTiny ? build.get() : sorts.with(build);
         return FileLayer.keyed(new FileSet(List.of(saved)), endsWithLineBreak);
     }
 
@@ -79,44 +79,56 @@ FileRef saved = isTiny ? build.get() : sorts.with(build);
                 .toList());
     }
 
-/** The keyed file of some row files. It is still inline. */
-FileRef sort(List<FileRef> rowFiles) {
-RowSet rows = new RowSet(rowFiles);
-RecordSorter sorter = new RecordSorter(hash, Slice.bitsToSplit(rows.recordBytes(), SORTED_SLICE_BYTES));
-read(rowFiles, sorter);
-return node.compute(() -> sorter.toFile(duplicates::choose));
-}
+    /** The keyed file of some row files. It is still inline. */
+    FileRef sort(List<FileRef> rowFiles) {
+        RowSet rows = new RowSet(rowFiles);
+        RecordSorter sorter = new RecordSorter(hash, Slice.bitsToSplit(rows.recordBytes(), SORTED_SLICE_BYTES));
+        read(rowFiles, sorter);
+        return node.compute(() -> sorter.toFile(duplicates::choose));
+    }
 
-private void read(List<FileRef> rowFiles, RecordSorter sorter) {
-byte[][] packed = new byte[rowFiles.size()][];
-Tasks.forEach(node.scheduler(), packed.length, READS_AT_ONCE, index -> packed[index] = node.await(node.files().readOnce(rowFiles.get(index), Lane.BULK)));
-node.compute(() -> {
-for (int index = 0; index < packed.length; index++) {
-RowFile.read(rowFiles.get(index), packed[index], sorter::addAll);
-}
-return true;
-});
-}
+    private void read(List<FileRef> rowFiles, RecordSorter sorter) {
+        byte[][] packed = new byte[rowFiles.size()][];
+        Tasks.forEach(
+                node.scheduler(),
+                packed.length,
+                READS_AT_ONCE,
+                index -> packed[index] = node.await(node.files().readOnce(rowFiles.get(index), Lane.BULK)));
+        node.compute(() -> {
+            for (int index = 0; index < packed.length; index++) {
+                RowFile.read(rowFiles.get(index), packed[index], sorter::addAll);
+            }
+            return true;
+        });
+    }
 
     /** The file of a row set that some node has indexed. The row that a repeated key gets lies on top, and hides all. */
     FileLayer indexed(RowSet set, boolean endsWithLineBreak, ObjectWriter objects) {
         FileLayer all = new FileLayer(FileSet.EMPTY, set, List.of(), set.rows(), endsWithLineBreak);
         FileRows.Source source = new FileRows.Source(table, seed, all);
         int bits = IndexLayout.partitionBits(set);
-        int runBits = Math.min(
-                bits, Slice.bitsToSplit(set.recordBytes(), node.sizes().runFileBytes()));
+        int runBits =
+                Math.min(bits, Slice.bitsToSplit(set.recordBytes(), node.sizes().runFileBytes()));
         RunWriter chosen = new RunWriter(node, () -> objects, hash, runBits);
         Deque<byte[]> listed = new ArrayDeque<>();
         long[] rows = {set.rows()};
-for (Slice runPartition : Slice.ALL.split(runBits)) {
-RunBuffer buffer = new RunBuffer();
+        for (Slice runPartition : Slice.ALL.split(runBits)) {
+            RunBuffer buffer = new RunBuffer();
             if (listed.isEmpty()) {
-// The first answer may wait for the whole index, so that wait takes no room.
-listed.addAll(node.fileRows().duplicates(source, runPartition.split(bits).getFirst().index()));
-}
-node.workspace().run(table.tenant(), 2 * (set.recordBytes() >> runBits), () -> {
-for (Slice partition : runPartition.split(bits)) { if (listed.isEmpty()) { listed.addAll(node.fileRows().duplicates(source, partition.index())); } byte[] records = listed.remove(); rows[0] -= records.length == 0 ? 0 : node.compute(() -> choose(Records.of(records), buffer)); } chosen.add(runPartition.index(), buffer);
-});
+                // The first answer may wait for the whole index, so that wait takes no room.
+                listed.addAll(node.fileRows()
+                        .duplicates(source, runPartition.split(bits).getFirst().index()));
+            }
+            node.workspace().run(table.tenant(), 2 * (set.recordBytes() >> runBits), () -> {
+                for (Slice partition : runPartition.split(bits)) {
+                    if (listed.isEmpty()) {
+                        listed.addAll(node.fileRows().duplicates(source, partition.index()));
+                    }
+                    byte[] records = listed.remove();
+                    rows[0] -= records.length == 0 ? 0 : node.compute(() -> choose(Records.of(records), buffer));
+                }
+                chosen.add(runPartition.index(), buffer);
+            });
         }
         Run run = chosen.finish();
         return new FileLayer(FileSet.EMPTY, set, run.isEmpty() ? List.of() : List.of(run), rows[0], endsWithLineBreak);

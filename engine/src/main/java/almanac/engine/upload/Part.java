@@ -1,8 +1,8 @@
 package almanac.engine.upload;
 
-import almanac.engine.Cbor;
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.Cbor;
 import almanac.engine.Ids;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
@@ -37,9 +37,9 @@ public record Part(
         @Nullable List<Integer> chunkBytes,
         boolean gzip) {
     public static final Family<Part> FAMILY = Family.of("part/", Part.class).decodedForEachRead();
-/** The same records, each as its stored length. It is only read. */
-public static final Family<Integer> SIZES = new Family<>(FAMILY.prefix(), Integer.class, Cbor::encode, bytes -> bytes.length, false);
-
+    /** The same records, each as its stored length. It is only read. */
+    public static final Family<Integer> SIZES =
+            new Family<>(FAMILY.prefix(), Integer.class, Cbor::encode, bytes -> bytes.length, false);
 
     /** A file up to this size stays in the record. */
     static final int INLINE_BYTES = 512;
@@ -81,12 +81,19 @@ public static final Family<Integer> SIZES = new Family<>(FAMILY.prefix(), Intege
     }
 
     /** An upload's parts by number. */
-    public static NavigableMap<Integer, Versioned<Part>> all(Catalog catalog, long upload) { return all(catalog, FAMILY, upload); }
+    public static NavigableMap<Integer, Versioned<Part>> all(Catalog catalog, long upload) {
+        return all(catalog, FAMILY, upload);
+    }
 
-/** The same, for those who need only their numbers or generations. */
-public static NavigableMap<Integer, Versioned<Integer>> sizes(Catalog catalog, long upload) { return all(catalog, SIZES, upload); }
+    /** The same, for those who need only their numbers or generations. */
+    public static NavigableMap<Integer, Versioned<Integer>> sizes(Catalog catalog, long upload) {
+        return all(catalog, SIZES, upload);
+    }
 
-private static <T> NavigableMap<Integer, Versioned<T>> all(Catalog catalog, Family<T> family, long upload) { String start = Ids.text(upload) + "/"; NavigableMap<Integer, Versioned<T>> parts = new TreeMap<>(); catalog.list(family, start)
+    private static <T> NavigableMap<Integer, Versioned<T>> all(Catalog catalog, Family<T> family, long upload) {
+        String start = Ids.text(upload) + "/";
+        NavigableMap<Integer, Versioned<T>> parts = new TreeMap<>();
+        catalog.list(family, start)
                 .forEach(part -> parts.put(Integer.valueOf(part.name().substring(start.length())), part));
         return parts;
     }

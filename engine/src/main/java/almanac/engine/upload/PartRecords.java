@@ -25,29 +25,33 @@ final class PartRecords {
         this.node = node;
     }
 
-/** Throws 429 unless the tenant may save another part. */
-void requireRoom(String tenant) {
-if (node.nowMillis() - countedMillis >= COUNT_MILLIS) { count(); }
-if (byTenant.getOrDefault(tenant, 0L) >= CLUSTER_BYTES - allBytes) {
-throw Budget.tooMany("The records of open uploads' parts may take " + (CLUSTER_BYTES >> 20)
-                    + " MiB, and this tenant has its share of that. Commit or abort some uploads first, or send larger parts.");
-}
-}
+    /** Throws 429 unless the tenant may save another part. */
+    void requireRoom(String tenant) {
+        if (node.nowMillis() - countedMillis >= COUNT_MILLIS) {
+            count();
+        }
+        if (byTenant.getOrDefault(tenant, 0L) >= CLUSTER_BYTES - allBytes) {
+            throw Budget.tooMany(
+                    "The records of open uploads' parts may take " + (CLUSTER_BYTES >> 20)
+                            + " MiB, and this tenant has its share of that. Commit or abort some uploads first, or send larger parts.");
+        }
+    }
 
-/** Counts a part that is about to be saved, until the next count finds its record. */
-void expect(String tenant, Received part) {
-add(tenant, Cbor.encode(part).length + Part.INLINE_BYTES);
-}
+    /** Counts a part that is about to be saved, until the next count finds its record. */
+    void expect(String tenant, Received part) {
+        add(tenant, Cbor.encode(part).length + Part.INLINE_BYTES);
+    }
 
-private void add(String tenant, long valueBytes) {
-byTenant.merge(tenant, RECORD_BYTES + valueBytes, Long::sum);
-allBytes += RECORD_BYTES + valueBytes;
-}
+    private void add(String tenant, long valueBytes) {
+        byTenant.merge(tenant, RECORD_BYTES + valueBytes, Long::sum);
+        allBytes += RECORD_BYTES + valueBytes;
+    }
 
     /** Those of ended uploads are nobody's, until the cleaner deletes them. */
     private void count() {
         Map<Long, String> tenants = new HashMap<>();
-        UploadHead.all(node.catalog()).forEach(head -> tenants.put(head.id(), head.table().tenant()));
+        UploadHead.all(node.catalog())
+                .forEach(head -> tenants.put(head.id(), head.table().tenant()));
         byTenant.clear();
         allBytes = 0;
         for (Versioned<Integer> record : node.catalog().list(Part.SIZES, "")) {

@@ -32,10 +32,12 @@ final class Receiver {
 
     private final Node node;
     private final Outbox outbox;
-    private final Quotas quotas; private final PartRecords partRecords;
+    private final Quotas quotas;
+    private final PartRecords partRecords;
     private final Upload upload;
     private final ObjectWriter objects;
-    private final Arrivals arrivals; private final Staging staging;
+    private final Arrivals arrivals;
+    private final Staging staging;
     private final Likeness likeness;
     private final HeadStart headStart;
     private final PreviousFile previous;
@@ -44,10 +46,12 @@ final class Receiver {
     Receiver(Node node, Workshop workshop, Upload upload, ObjectWriter objects, Arrivals arrivals) {
         this.node = node;
         this.outbox = workshop.outbox();
-        this.quotas = workshop.quotas(); this.partRecords = workshop.partRecords();
+        this.quotas = workshop.quotas();
+        this.partRecords = workshop.partRecords();
         this.upload = upload;
         this.objects = objects;
-        this.arrivals = arrivals; this.staging = arrivals.staging;
+        this.arrivals = arrivals;
+        this.staging = arrivals.staging;
         this.likeness = arrivals.likeness;
         this.headStart = arrivals.headStart;
         this.previous = arrivals.previous;
@@ -60,8 +64,10 @@ final class Receiver {
      */
     Received receive(Intake intake, Schema schema, long earlierBytes, Runnable check) {
         boolean getsRecord = upload.resumable() && upload.progress().state() == Upload.State.OPEN;
-if (getsRecord) { partRecords.requireRoom(upload.table().tenant()); }
-long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
+        if (getsRecord) {
+            partRecords.requireRoom(upload.table().tenant());
+        }
+        long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
         RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(likeness.viewFor(schema)));
         Repeats repeats = new Repeats();
         LineNumbers lines = LineNumbers.NONE;
@@ -84,14 +90,18 @@ long roomBytes = quotas.roomFor(upload.table()) - earlierBytes;
                         * node.sizes().keyedBytes());
                 files.add(matched.fresh());
             }
-            List<FileRef> saved = files.finish(); arrivals.hold(outbox, saved);
+            List<FileRef> saved = files.finish();
+            arrivals.hold(outbox, saved);
             FileRef repeated = repeats.isEmpty() ? null : node.compute(() -> repeats.toFile(likeness.comparedSet()));
             if (repeated != null && upload.resumable() && repeated.length() > Part.INLINE_BYTES) {
                 repeated = objects.save(Address.Kind.PART, repeated);
             }
-            Received received = new Received(saved, rows, lines, node.await(reading.end()), repeated, LastFiles.fingerprint(intake.dialect()));
-if (getsRecord) { partRecords.expect(upload.table().tenant(), received); }
-return received;
+            Received received = new Received(
+                    saved, rows, lines, node.await(reading.end()), repeated, LastFiles.fingerprint(intake.dialect()));
+            if (getsRecord) {
+                partRecords.expect(upload.table().tenant(), received);
+            }
+            return received;
         } catch (CorruptFileException e) {
             likeness.stop();
             throw previous.damaged();

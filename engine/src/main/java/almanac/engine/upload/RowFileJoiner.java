@@ -1,8 +1,8 @@
 package almanac.engine.upload;
 
-import almanac.engine.admit.Workspace;
 import almanac.engine.Node;
 import almanac.engine.Settings;
+import almanac.engine.admit.Workspace;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.task.Tasks;
 import almanac.format.FileRef;
@@ -32,8 +32,8 @@ record RowFileJoiner(Node node, Supplier<RowFileWriter> writers) {
         Tasks.forEach(node.scheduler(), groups.size(), JOINS_AT_ONCE, index -> {
             if (groups.get(index).size() > 1) {
                 List<FileRef> group = groups.get(index);
-long bytes = group.stream().mapToLong(FileRef::length).sum();
-groups.set(index, node.workspace().with(Workspace.ROW_FILES, 2 * bytes, () -> rewrite(group)));
+                long bytes = group.stream().mapToLong(FileRef::length).sum();
+                groups.set(index, node.workspace().with(Workspace.ROW_FILES, 2 * bytes, () -> rewrite(group)));
             }
         });
         return groups.stream().flatMap(List::stream).toList();

@@ -1,7 +1,7 @@
 package almanac.engine.upload;
 
-import almanac.engine.admit.Workspace;
 import almanac.engine.Node;
+import almanac.engine.admit.Workspace;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
@@ -99,7 +99,12 @@ final class SortedRows {
         Tasks.forEach(node.scheduler(), rows.files().size(), atOnce, index -> {
             FileRef file = rows.files().get(index);
             node.workspace().run(Workspace.ROW_FILES, file.length(), () -> {
-byte[] packed = node.await(node.files().readOnce(file, Lane.BULK)); node.compute(() -> { RowFile.read(file, packed, sorter::addAll); return true; }); });
+                byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
+                node.compute(() -> {
+                    RowFile.read(file, packed, sorter::addAll);
+                    return true;
+                });
+            });
         });
     }
 

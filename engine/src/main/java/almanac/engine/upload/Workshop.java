@@ -23,7 +23,8 @@ record Workshop(
         Permits largeSorts,
         long differenceBytes,
         LocalTables local,
-        PreviousFiles previousFiles, PartRecords partRecords) {
+        PreviousFiles previousFiles,
+        PartRecords partRecords) {
     static Workshop of(Node node, UploadWrites writes, Quotas quotas, Budget budget, LocalTables local) {
         long memoryBytes = node.settings().cacheBytes();
         int sorts = Math.clamp(memoryBytes / 2 / node.sizes().keyedBytes(), 1, 8);
@@ -38,7 +39,8 @@ record Workshop(
                 new Permits(node.scheduler(), 1),
                 Math.max(memoryBytes, node.sizes().keyedBytes()),
                 local,
-                new PreviousFiles(node, local), new PartRecords(node));
+                new PreviousFiles(node, local),
+                new PartRecords(node));
     }
 
     /** How many bytes of records a difference from this file may have. The upload that has more is stored whole. */

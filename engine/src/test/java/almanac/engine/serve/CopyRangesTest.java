@@ -39,6 +39,7 @@ class CopyRangesTest {
         heap.countOnHeap(SHARE_BYTES);
         TableView without = CopyRanges.complete(null, heap, view, null);
         assertThat(without.ranges()).isNull();
-        assertThat(without.find(Keys.of(List.of("10.1.2.3")), SHARE_BYTES).found(0)).isTrue();
+        assertThat(without.find(Keys.of(List.of("10.1.2.3")), SHARE_BYTES).found(0))
+                .isTrue();
     }
 }

@@ -1,27 +1,27 @@
 package almanac.engine.simulation;
 
-import almanac.engine.upload.Part;
-import almanac.engine.port.Encoding;
-import almanac.engine.port.Body;
-import almanac.engine.catalog.Transaction;
-import almanac.engine.catalog.Catalog;
-import almanac.engine.Ids;
-import almanac.engine.Caller;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
 import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.commit.Edit;
+import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
+import almanac.engine.upload.Part;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Run;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -125,86 +125,98 @@ class BoundedUploadsTest {
                 .toArray(String[]::new);
     }
 
+    @Test
+    void rebaseAndSortWaitForRoomInTheBuildersWorkspaceAndOtherTenantsDoNot() {
+        Scene.small(scene -> {
+            patchWideRows(scene);
+            CompletableFuture<Boolean> release = new CompletableFuture<>();
+            scene.front.serve(engine -> engine.node()
+                    .workspace()
+                    .with(TABLE.tenant(), Long.MAX_VALUE, () -> engine.node().await(release)));
 
-@Test
-void rebaseAndSortWaitForRoomInTheBuildersWorkspaceAndOtherTenantsDoNot() {
-Scene.small(scene -> {
-patchWideRows(scene);
-CompletableFuture<Boolean> release = new CompletableFuture<>();
-scene.front.serve(engine -> engine.node().workspace().with(TABLE.tenant(), Long.MAX_VALUE, () -> engine.node().await(release)));
+            CompletableFuture<Long> rebased = scene.start(scene.upload(TABLE, "", file("gone")));
+            CompletableFuture<Long> sorted =
+                    scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(5000))));
+            scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(5000))));
+            scene.outside.sleep(2000);
+            assertThat(List.of(rebased, sorted)).noneMatch(CompletableFuture::isDone);
 
+            release.complete(true);
+            assertThat(scene.outside.await(rebased)).isEqualTo(3);
+            assertThat(scene.outside.await(sorted)).isEqualTo(1);
+        });
+    }
 
-CompletableFuture<Long> rebased = scene.start(scene.upload(TABLE, "", file("gone")));
-CompletableFuture<Long> sorted = scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(5000))));
-scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(5000))));
-scene.outside.sleep(2000);
-assertThat(List.of(rebased, sorted)).noneMatch(CompletableFuture::isDone);
+    @Test
+    void committersLastRoundWaitsForRoomInItsWorkspace() {
+        Scene.small(scene -> {
+            scene.replace("", file("1"));
+            scene.patch("k0", "a=ok");
+            CompletableFuture<Boolean> release = new CompletableFuture<>();
+            for (String other : List.of("one", "two")) {
+                scene.committer()
+                        .serve(engine -> engine.node()
+                                .workspace()
+                                .with(other, Long.MAX_VALUE, () -> engine.node().await(release)));
+            }
 
-release.complete(true);
-assertThat(scene.outside.await(rebased)).isEqualTo(3);
-assertThat(scene.outside.await(sorted)).isEqualTo(1);
-});
-}
+            CompletableFuture<Long> upload = scene.start(scene.upload(TABLE, "", file("2")));
+            scene.outside.sleep(1000);
+            assertThat(upload).isNotDone();
 
-@Test
-void committersLastRoundWaitsForRoomInItsWorkspace() {
-Scene.small(scene -> {
-scene.replace("", file("1"));
-scene.patch("k0", "a=ok");
-CompletableFuture<Boolean> release = new CompletableFuture<>();
-for (String other : List.of("one", "two")) {
-scene.committer().serve(engine -> engine.node().workspace().with(other, Long.MAX_VALUE, () -> engine.node().await(release)));
-}
+            release.complete(true);
+            assertThat(scene.outside.await(upload)).isEqualTo(3);
+        });
+    }
 
-CompletableFuture<Long> upload = scene.start(scene.upload(TABLE, "", file("2")));
-scene.outside.sleep(1000);
-assertThat(upload).isNotDone();
+    @Test
+    void descriptionIsChargedForItsColumnsBeforeTheyAreRead() {
+        Scene.small(scene -> {
+            String names = IntStream.range(0, 400)
+                    .mapToObj(column -> column + "n".repeat(1000))
+                    .collect(Collectors.joining(","));
+            scene.replace("", "id," + names, "k" + ",1".repeat(400));
+            Charge others = scene.front.engine.budget().open("others");
+            others.force(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (1 << 20));
+            Runnable describe = () -> scene.call(
+                    engine -> engine.tables().describe(TABLE, engine.budget().open("acme")));
 
-release.complete(true);
-assertThat(scene.outside.await(upload)).isEqualTo(3);
-});
-}
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, describe);
+            others.close();
+            describe.run();
+        });
+    }
 
-@Test
-void descriptionIsChargedForItsColumnsBeforeTheyAreRead() {
-Scene.small(scene -> {
-String names = IntStream.range(0, 400).mapToObj(column -> column + "n".repeat(1000)).collect(Collectors.joining(","));
-scene.replace("", "id," + names, "k" + ",1".repeat(400));
-Charge others = scene.front.engine.budget().open("others");
-others.force(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (1 << 20));
-Runnable describe = () -> scene.call(engine -> engine.tables().describe(TABLE, engine.budget().open("acme")));
+    @Test
+    void recordsOfOneTenantsPartsStopAtItsShare() {
+        Scene.small(scene -> {
+            TableName other = new TableName("other", "t");
+            long full = open(scene, TABLE, "");
+            long next = open(scene, TABLE, "");
+            long others = open(scene, other, "");
+            // Few and long, in place of some 40,000 real ones.
+            Part part = new Part(null, 0, Collections.nCopies(200_000, 1 << 20), false);
+            IntStream.rangeClosed(1, 26)
+                    .forEach(number -> scene.call(engine -> {
+                        Catalog catalog = engine.node().catalog();
+                        return catalog.swap(new Transaction()
+                                .replace(catalog.read(Part.FAMILY, Ids.text(full) + "/" + number), part));
+                    }));
 
-assertRefused(ErrorCode.TOO_MANY_REQUESTS, describe);
-others.close();
-describe.run();
-});
-}
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> putPart(scene, TABLE, next));
+            putPart(scene, other, others);
+            scene.call(engine -> engine.builder().log().abort(TABLE, full));
+            scene.outside.sleep(1100);
+            putPart(scene, TABLE, next);
+        });
+    }
 
-
-@Test
-void recordsOfOneTenantsPartsStopAtItsShare() {
-Scene.small(scene -> {
-TableName other = new TableName("other", "t");
-long full = open(scene, TABLE, "");
-long next = open(scene, TABLE, "");
-long others = open(scene, other, "");
-// Few and long, in place of some 40,000 real ones.
-Part part = new Part(null, 0, Collections.nCopies(200_000, 1 << 20), false);
-IntStream.rangeClosed(1, 26).forEach(number -> scene.call(engine -> {
-Catalog catalog = engine.node().catalog();
-return catalog.swap(new Transaction().replace(catalog.read(Part.FAMILY, Ids.text(full) + "/" + number), part));
-}));
-
-assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> putPart(scene, TABLE, next));
-putPart(scene, other, others);
-scene.call(engine -> engine.builder().log().abort(TABLE, full));
-scene.outside.sleep(1100);
-putPart(scene, TABLE, next);
-});
-}
-
-private static void putPart(Scene scene, TableName table, long upload) {
-Body body = ((Intent.Replace) scene.upload(table, "", "id,a", "k,1").intent).parts().getFirst().body(scene.outside, 0, false);
-scene.call(engine -> engine.builder().parts().putPart(table, new Caller("", "part"), upload, 1, body, Encoding.PLAIN));
-}
+    private static void putPart(Scene scene, TableName table, long upload) {
+        Body body = ((Intent.Replace) scene.upload(table, "", "id,a", "k,1").intent)
+                .parts()
+                .getFirst()
+                .body(scene.outside, 0, false);
+        scene.call(engine ->
+                engine.builder().parts().putPart(table, new Caller("", "part"), upload, 1, body, Encoding.PLAIN));
+    }
 }

@@ -1,20 +1,20 @@
 package almanac.engine.simulation;
 
-import almanac.engine.quota.Crowding;
-import almanac.engine.port.Encoding;
-import almanac.engine.port.Body;
-import almanac.engine.Role;
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
+import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
+import almanac.engine.quota.Crowding;
 import almanac.engine.quota.Limit;
 import almanac.engine.quota.Quotas;
 import almanac.engine.quota.Room;
@@ -124,30 +124,30 @@ class HardQuotasTest {
         scene.outside.sleep(500);
     }
 
+    @Test
+    void nodeWhoseHeapIsFullStopsNewTablesAndNothingElse() {
+        Scene.small(scene -> {
+            scene.send(scene.upload(TABLE, "", "id,a", "k,1"));
+            Ask opened = scene.upload(named(0), "", "id,a", "k,1");
+            long id = scene.call(engine -> engine.builder().parts().open(named(0), opened.caller, opened.options()))
+                    .upload();
+            int[] copies = {1_000_000};
+            Crowding.watch(scene.cluster.with(Role.SERVE).getFirst().engine.node(), () -> copies[0], 256 << 20);
+            scene.outside.sleep(1000);
 
-@Test
-void nodeWhoseHeapIsFullStopsNewTablesAndNothingElse() {
-Scene.small(scene -> {
-scene.send(scene.upload(TABLE, "", "id,a", "k,1"));
-Ask opened = scene.upload(named(0), "", "id,a", "k,1");
-long id = scene.call(engine -> engine.builder().parts().open(named(0), opened.caller, opened.options())).upload();
-int[] copies = {1_000_000};
-Crowding.watch(scene.cluster.with(Role.SERVE).getFirst().engine.node(), () -> copies[0], 256 << 20);
-scene.outside.sleep(1000);
+            Ask another = scene.upload(named(1), "", "id,a", "k,1");
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> scene.send(another));
+            scene.put("k", "a=2");
+            scene.send(scene.upload(TABLE, "", Scene.file(20, "1")));
+            Body part = ((Intent.Replace) opened.intent).parts().getFirst().body(scene.outside, 0, false);
+            scene.call(engine -> {
+                engine.builder().parts().putPart(named(0), new Caller("", "part"), id, 1, part, Encoding.PLAIN);
+                return engine.builder().parts().commitAndWait(named(0), new Caller("", "commit"), id, 1);
+            });
 
-Ask another = scene.upload(named(1), "", "id,a", "k,1");
-assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> scene.send(another));
-scene.put("k", "a=2");
-scene.send(scene.upload(TABLE, "", Scene.file(20, "1")));
-Body part = ((Intent.Replace) opened.intent).parts().getFirst().body(scene.outside, 0, false);
-scene.call(engine -> {
-engine.builder().parts().putPart(named(0), new Caller("", "part"), id, 1, part, Encoding.PLAIN);
-return engine.builder().parts().commitAndWait(named(0), new Caller("", "commit"), id, 1);
-});
-
-copies[0] = 1;
-scene.outside.sleep(1000);
-assertThat(scene.send(another)).isEqualTo(1);
-});
-}
+            copies[0] = 1;
+            scene.outside.sleep(1000);
+            assertThat(scene.send(another)).isEqualTo(1);
+        });
+    }
 }

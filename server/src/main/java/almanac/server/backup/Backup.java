@@ -1,6 +1,5 @@
 package almanac.server.backup;
 
-import almanac.engine.quota.Crowding;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.mapConcurrent;
 
@@ -16,6 +15,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.StoreLists;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.quota.Crowding;
 import almanac.engine.quota.Room;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
@@ -68,7 +68,8 @@ public final class Backup {
             Claims.Claim.FAMILY,
             Upload.FAMILY,
             Part.FAMILY,
-            Room.FAMILY, Crowding.Full.FAMILY,
+            Room.FAMILY,
+            Crowding.Full.FAMILY,
             Sweep.FAMILY,
             Horizon.FAMILY,
             Hold.FAMILY,

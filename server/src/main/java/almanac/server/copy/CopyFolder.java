@@ -1,6 +1,5 @@
 package almanac.server.copy;
 
-import java.lang.ref.SoftReference;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.DiskWaits;
@@ -22,6 +21,7 @@ import almanac.server.store.Trash;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -79,7 +79,8 @@ public final class CopyFolder implements MappedFiles {
             Thread.ofPlatform().daemon().name("copy-upkeep").factory());
 
     /** Each thread's buffer for a whole row file, which it keeps only while the heap has room. */
-private final ThreadLocal<SoftReference<byte @Nullable []>> packedRows = ThreadLocal.withInitial(() -> new SoftReference<>(null));
+    private final ThreadLocal<SoftReference<byte @Nullable []>> packedRows =
+            ThreadLocal.withInitial(() -> new SoftReference<>(null));
 
     private volatile long failedAtNanos = System.nanoTime() - DOUBT_NANOS;
 
@@ -379,15 +380,15 @@ private final ThreadLocal<SoftReference<byte @Nullable []>> packedRows = ThreadL
     }
 
     private byte[] bufferFor(FileRef file) {
-byte[] bytes = packedRows.get().get();
-if (bytes == null || bytes.length < file.length()) {
-bytes = new byte[file.length() + file.length() / 16];
-packedRows.set(new SoftReference<>(bytes));
-}
-return bytes;
-}
+        byte[] bytes = packedRows.get().get();
+        if (bytes == null || bytes.length < file.length()) {
+            bytes = new byte[file.length() + file.length() / 16];
+            packedRows.set(new SoftReference<>(bytes));
+        }
+        return bytes;
+    }
 
-private MemorySegment write(Path path, long expectedBytes, Offer offer, Consumer<Output> content)
+    private MemorySegment write(Path path, long expectedBytes, Offer offer, Consumer<Output> content)
             throws IOException {
         Files.deleteIfExists(path);
         try (CopyDisk.Draft draft = disk.create(path, expectedBytes, Address.Kind.BASE)) {

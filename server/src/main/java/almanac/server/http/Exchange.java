@@ -160,13 +160,13 @@ final class Exchange {
     }
 
     /** Throws 429 unless there is room to hold a read's reply until it has left. A write's outcome is always told. */
-void chargeIfRead(Reply reply) {
-if (charge != null && entry != null && entry.route().isRead() && reply.length() > charge.bytes()) {
-charge.add(reply.length() - charge.bytes());
-}
-}
+    void chargeIfRead(Reply reply) {
+        if (charge != null && entry != null && entry.route().isRead() && reply.length() > charge.bytes()) {
+            charge.add(reply.length() - charge.bytes());
+        }
+    }
 
-/** The decoded segment of the path that stands where the route has {@code variable}, braces included. */
+    /** The decoded segment of the path that stands where the route has {@code variable}, braces included. */
     String path(String variable) {
         return StrictText.percentDecoded(
                 segments.get(requireNonNull(entry).segments().indexOf(variable)));

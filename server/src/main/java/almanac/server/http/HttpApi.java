@@ -167,7 +167,8 @@ public final class HttpApi {
     private static Reply permitted(Exchange exchange, Reply reply) {
         try {
             if (reply.status() != Reply.STREAMED.status()) {
-                exchange.requireTokenIfRead(); exchange.chargeIfRead(reply);
+                exchange.requireTokenIfRead();
+                exchange.chargeIfRead(reply);
             }
             return reply;
         } catch (AlmanacException refusal) {

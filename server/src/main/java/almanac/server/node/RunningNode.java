@@ -1,14 +1,14 @@
 package almanac.server.node;
 
-import almanac.engine.serve.Copies;
-import almanac.engine.quota.Crowding;
 import almanac.engine.Engine;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.Settings;
 import almanac.engine.Sha256;
 import almanac.engine.catalog.Placement;
+import almanac.engine.quota.Crowding;
 import almanac.engine.quota.Limit;
+import almanac.engine.serve.Copies;
 import almanac.format.Terms;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
@@ -51,8 +51,8 @@ public final class RunningNode implements AutoCloseable {
     private static final long DAY_SECONDS = 24 * 60 * 60;
     /** More only fill the machine, so that lookups wait for a core. See journal/row-files.md. */
     private static final int BUILD_THREADS_BESIDE_LOOKUPS = 5;
-/** Such a thread holds a whole row file and its hashes, or the duplicates of a partition: up to about a third of this. */
-private static final long HEAP_PER_COPY_THREAD = 128 << 20;
+    /** Such a thread holds a whole row file and its hashes, or the duplicates of a partition: up to about a third of this. */
+    private static final long HEAP_PER_COPY_THREAD = 128 << 20;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
@@ -132,7 +132,9 @@ private static final long HEAP_PER_COPY_THREAD = 128 << 20;
                         .anyMatch(node -> node.id().equals(id) && node.host().equals(self.host())),
                 (int) cluster.setting(
                         "copy_threads",
-                        Math.min(Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_PER_COPY_THREAD), Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
+                        Math.min(
+                                Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_PER_COPY_THREAD),
+                                Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
                 Trash.bytesPerSecond(cluster));
         // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
         long budgetBytes =
@@ -148,8 +150,11 @@ private static final long HEAP_PER_COPY_THREAD = 128 << 20;
             engine.tokens().useAdminTokens(secrets.adminTokens());
         });
         engine.start();
-Copies copies = engine.copies();
-Crowding.watch(shared, copies == null ? () -> 0 : copies::count, Runtime.getRuntime().maxMemory());
+        Copies copies = engine.copies();
+        Crowding.watch(
+                shared,
+                copies == null ? () -> 0 : copies::count,
+                Runtime.getRuntime().maxMemory());
         roster.follow(scheduler.troubles(), changed -> {
             peers.learn(changed);
             pointers.learn(changed);

@@ -24,7 +24,9 @@ record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
         return new RaftSettings(
                 cluster.setting("pointer_election_millis", 300),
                 cluster.setting("pointer_snapshot_bytes", 32 << 20),
-                cluster.setting("pointer_feed_bytes", Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8)));
+                cluster.setting(
+                        "pointer_feed_bytes",
+                        Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8)));
     }
 
     RaftProperties properties(NodeConfig node, Path run) {
