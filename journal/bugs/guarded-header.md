@@ -1,11 +1,11 @@
 # A spreadsheet's export was refused for its own header
 
 Names: guarded-header
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model. A model reproduced it.
+An independent tester, which is a model. A model reproduced and fixed it.
 
 ## How it showed
 
@@ -13,16 +13,16 @@ A table with the column `Growth +/-` was exported for a spreadsheet. Saved as ed
 
 ## Cause
 
-The export guards its header too, and only cells and keys are read without the apostrophes.
+The export guards its header too, and only cells and keys were read without the apostrophes.
 
 ## Fix
 
-None yet. `Intake` should map the header's names to the table's for `as_edits`.
+For `as_edits`, `Intake` takes a name that is one of the table's columns with its guards for that column.
 
 ## Cost
 
-None.
+One more read of the table's pointer for such an upload. If the column was renamed since the export, the file is still refused until its apostrophe is removed.
 
 ## Test
 
-`GuardedExportsTest.apostrophesInAnExportsHeaderNameTheSameColumns`, which is expected to fail.
+`GuardedExportsTest.apostrophesInAnExportsHeaderNameTheSameColumns`, which failed before the fix.

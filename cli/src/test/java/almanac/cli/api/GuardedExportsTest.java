@@ -3,7 +3,6 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.reference.KnownBug;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -26,7 +25,6 @@ class GuardedExportsTest extends ApiContract {
     }
 
     @Test
-    @KnownBug("guarded-header")
     void apostrophesInAnExportsHeaderNameTheSameColumns() {
         http.post(table + "/replace", "@id,Growth +/-,c\na,1,x\nb,2,y\n").ok();
         String export = http.get(table + "/export?spreadsheet=true").text();

@@ -6,8 +6,13 @@ import almanac.engine.Node;
 import almanac.engine.port.Body;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
+import almanac.format.InertCells;
 import almanac.format.Schema;
+import almanac.format.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,6 +23,9 @@ final class Intake implements AutoCloseable {
     private final Node node;
     private final Supplier<CompletableFuture<RowParser.Source>> opener;
     private final RowParser.Dialect dialect;
+    /** The file's own names for those of the table's columns that it spells otherwise. */
+    private final Map<String, String> spelled = new HashMap<>();
+
     private @Nullable CompletableFuture<RowParser.Source> source;
     private RowParser.@Nullable Reading<?> reading;
     private @Nullable CompletableFuture<FileDigests> digests;
@@ -32,12 +40,34 @@ final class Intake implements AutoCloseable {
         return dialect;
     }
 
-    List<String> header() {
-        return node.await(source()).header();
+    /** An export that comes back as edits names the table's columns, though it may spell them with a spreadsheet's apostrophes. */
+    List<String> header(Upload upload) {
+        List<String> header = node.await(source()).header();
+        if (!upload.options().asEdits()) {
+            return header;
+        }
+        Table table = node.table(upload.table());
+        List<String> columns = table.exists() ? table.schema().columns() : List.of();
+        List<String> names = new ArrayList<>(header);
+        for (String column : columns) {
+            boolean runsOn = column.equals(columns.getFirst());
+            for (int at = 0; at < names.size() && Schema.indexOf(names, column) < 0; at++) {
+                String name = names.get(at);
+                if (Schema.indexOf(columns, name) < 0
+                        && InertCells.standsFor(Schema.fold(name), Schema.fold(column), runsOn)) {
+                    spelled.put(column, name);
+                    names.set(at, column);
+                }
+            }
+        }
+        return names;
     }
 
     <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
-        RowParser.Reading<T> rows = node.await(source()).read(schema, handlers);
+        Schema asInFile = schema.withColumns(schema.columns().stream()
+                .map(column -> spelled.getOrDefault(column, column))
+                .toList());
+        RowParser.Reading<T> rows = node.await(source()).read(asInFile, handlers);
         reading = rows;
         return rows;
     }

@@ -151,7 +151,7 @@ public final class PartUploads {
         try (Intake intake = new Intake(
                 node, parser, body, upload.options().dialectOfPart(encoding), number, log.quotaBytes(table))) {
             boolean guessesKey = guessesKey(upload, current, number);
-            Schema schema = likelySchema(upload, current, intake.header(), number);
+            Schema schema = likelySchema(upload, current, intake.header(upload), number);
             Arrivals arrivals = log.arrivals(record);
             Received received;
             try {

@@ -66,7 +66,7 @@ final class SavedParts {
             return parsed.schema(node.scheduler(), node.files()).columns();
         }
         try (Intake intake = unparsed(number)) {
-            return intake.header();
+            return intake.header(upload);
         }
     }
 
@@ -74,7 +74,7 @@ final class SavedParts {
         Part.Parsed parsed = part(number).parsed();
         if (parsed == null) {
             try (Intake intake = unparsed(number)) {
-                requireSame(schema, intake.header(), number);
+                requireSame(schema, intake.header(upload), number);
                 return workflow.receive(intake, schema);
             }
         }

@@ -58,7 +58,7 @@ final class SmallFiles {
 
     private @Nullable SmallFile build(Upload draft, Intake intake) {
         long roomBytes = Math.min(log.checkRoom(draft.table()), node.sizes().inlineBytes());
-        List<String> header = intake.header();
+        List<String> header = intake.header(draft);
         Table table = node.table(draft.table());
         Schema schema = draft.schemaFor(table, header);
         RowParser.Reading<Matched> reading = intake.read(schema, () -> new Matched.Handler(null));

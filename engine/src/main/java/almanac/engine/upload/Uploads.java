@@ -189,7 +189,7 @@ public final class Uploads {
         Upload upload = workflow.upload();
         upload.checkOpening(node.table(upload.table()), history);
         log.checkRoom(upload.table());
-        List<String> header = intake.header();
+        List<String> header = intake.header(upload);
         Table table = workflow.checkedTable();
         Schema schema = upload.schemaFor(table, header);
         Received file = workflow.receive(intake, schema);
