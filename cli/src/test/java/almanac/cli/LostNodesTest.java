@@ -35,6 +35,24 @@ class LostNodesTest {
     }
 
     @Test
+    void lastRunningNodeOfARoleIsNotRemoved(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+                + " 127.0.0.1=pointer,store,build,serve 127.0.0.1=commit 127.0.0.1=commit");
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
+        try {
+            cluster.up();
+            cluster.kill("commit-2");
+
+            assertThat(almanac.run("cluster remove --dir data commit-1").err()).contains("no other running node");
+            assertThat(cluster.process("commit-1")).isPresent();
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    @Test
     void commandThatWaitsForAStoppedNodeMakesWayForUp(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + Ports.findFree()

@@ -72,10 +72,15 @@ public final class Membership implements AutoCloseable {
         NodeConfig node = cluster.node(id);
         watch.doWithout(node);
         Set<String> draining = map.read().of(Draining.FAMILY).keySet();
+        // A node that is down does no work that would end with it.
+        boolean needsRunningHeir = !force && Ports.isListening(node);
         for (Role role : node.roles()) {
-            if (cluster.with(role).stream().allMatch(other -> other.equals(node) || draining.contains(other.id()))) {
+            if (cluster.with(role).stream()
+                    .filter(other -> !other.equals(node) && !draining.contains(other.id()))
+                    .noneMatch(other -> !needsRunningHeir || Ports.isListening(other))) {
                 throw new ClusterException(
-                        "no other node can take on the role %s from %s. Add one first".formatted(role.label(), id));
+                        "no other running node can take on the role %s from %s. Add or start one first"
+                                .formatted(role.label(), id));
             }
         }
         map.set(Draining.FAMILY, id, new Draining(System.currentTimeMillis()));

@@ -115,12 +115,18 @@ final class Moves {
     private void removeSpare(Held table) {
         int usable = usableHolders(table);
         long kept = Math.min(usable, wanted(table, 2));
-        if (usable < wanted(table, 1)
-                || planned.containsKey(table.table())
-                || table.placement().holders().size() <= kept) {
+        if (planned.containsKey(table.table()) || table.placement().holders().size() <= kept) {
             return;
         }
         List<String> holders = new ArrayList<>(table.placement().holders());
+        if (usable < wanted(table, 1)) {
+            // No node can take the missing copy. A holder that is dead and unusable is no reason to wait for one.
+            if (holders.stream().anyMatch(isLive)
+                    && holders.removeIf(node -> !load.containsKey(node) && !isLive.test(node))) {
+                planned.put(table.table(), holders);
+            }
+            return;
+        }
         while (holders.size() > kept) {
             String worst = worst(holders);
             holders.remove(worst);

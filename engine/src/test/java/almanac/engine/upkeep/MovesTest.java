@@ -41,6 +41,19 @@ class MovesTest {
     }
 
     @Test
+    void aDeadNodeThatIsDrainedGoesThoughNoOtherCanTakeItsCopy() {
+        add("t", MEGABYTE, 0, "a", "b", "c");
+        List<Moves.Held> held = List.copyOf(tables.values());
+        List<String> usable = List.of("a", "c", "d");
+
+        assertThat(Moves.plan(held, usable, List.of("a", "c")::contains, _ -> "", 10))
+                .containsEntry("t", List.of("a", "c"));
+        assertThat(Moves.plan(held, usable, List.of("a", "b", "c")::contains, _ -> "", 10))
+                .isEmpty();
+        assertThat(Moves.plan(held, usable, _ -> false, _ -> "", 10)).isEmpty();
+    }
+
+    @Test
     void aHotTableGainsCopiesAndGivesThemUpOnlyWhenWellCooled() {
         String[] nodes = {"a", "b", "c", "d", "e", "f"};
         add("t", MEGABYTE, 5 * Moves.KEYS_PER_COPY_SECOND, "a", "b", "c");

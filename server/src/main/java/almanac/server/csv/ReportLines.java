@@ -28,6 +28,10 @@ final class ReportLines {
     private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
 
     private static final byte MARK_START = (byte) 0xef;
+    /** With the separator after it, this is the line that Excel takes above a header. */
+    private static final byte[] HINT = "sep=".getBytes(UTF_8);
+
+    private static final int HINT_START = (int) Words.get(Arrays.copyOf(HINT, Long.BYTES), 0);
 
     private final byte[] header;
     private final byte[] underline;
@@ -38,6 +42,7 @@ final class ReportLines {
     private final boolean likeExport;
 
     private final boolean skips;
+    private final boolean skipsHints;
     private final boolean keeps;
     private final long headerStart;
     private final long headerMask;
@@ -48,6 +53,7 @@ final class ReportLines {
         headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
         this.underline = underline.getBytes(UTF_8);
         keeps = Boolean.FALSE.equals(skip);
+        skipsHints = Boolean.TRUE.equals(skip);
         skips = skip != null ? skip : names.size() > 1 || !underline.isEmpty();
         headerInDoubt = skip == null && CsvExport.quotesAll(names);
         likeExport = headerInDoubt
@@ -94,7 +100,10 @@ final class ReportLines {
         byte last = cell[cell.length - 1];
         boolean likeFooter =
                 cell.length > 6 && (last == ')' || last == '.' || last == 'd' || cell[0] == 'C' || cell[0] == '#');
-        return startsWith(cell, 0, cell.length, MARK) || isMarks(cell) || (likeFooter && isFooter(Slice.of(cell)));
+        return startsWith(cell, 0, cell.length, MARK)
+                || Arrays.equals(cell, HINT)
+                || isMarks(cell)
+                || (likeFooter && isFooter(Slice.of(cell)));
     }
 
     private static boolean isMarks(byte[] cell) {
@@ -133,16 +142,31 @@ final class ReportLines {
     /** Rules out most rows by their first eight bytes. */
     boolean mayStartAt(byte[] text, int at) {
         long start = Words.get(text, at);
-        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START;
+        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || (int) start == HINT_START;
     }
 
     /** Whether the record at {@code at} is the header or its underline again. */
     boolean isAt(byte[] text, int at, int end) {
-        int unmarked = startsWith(text, at, end, MARK) ? at + MARK.length : at;
+        int unmarked = afterMark(text, at, end);
         return (!keeps
                         && isLine(text, unmarked, end, header)
                         && !(likeExport && text[unmarked + header.length] == '\r'))
                 || (underline.length > 0 && isLine(text, at, end, underline));
+    }
+
+    /** Whether the record at {@code at} is a shard's {@code sep=} line. Throws unless the client chose to skip such lines. */
+    boolean skipsHintAt(byte[] text, int at, int end, byte separator, int line) {
+        byte[] hint = Arrays.copyOf(HINT, HINT.length + 1);
+        hint[HINT.length] = separator;
+        boolean found = !keeps && isLine(text, afterMark(text, at, end), end, hint);
+        if (found && !skipsHints) {
+            throw new CsvFault(line, "the row names the separator, as in files that were joined." + CURE);
+        }
+        return found;
+    }
+
+    static int afterMark(byte[] text, int at, int end) {
+        return startsWith(text, at, end, MARK) ? at + MARK.length : at;
     }
 
     /** In a single column a count looks like any row, but for being the last. The fault counts from the file's end. */

@@ -108,9 +108,16 @@ public final class RowReader implements RowSource {
     }
 
     private void skipReportLines() {
-        while (report.isAt(text, scanner.position(), length)) {
+        while (true) {
+            int at = scanner.position();
+            boolean isHint = report.skipsHintAt(text, at, length, header.separator(), scanner.lines());
+            if (!isHint && !report.isAt(text, at, length)) {
+                break;
+            }
+            // Behind a mark, a quote would not open its cell.
+            scanner.skip(0, ReportLines.afterMark(text, at, length));
             scanner.next();
-            if (!report.skipsRepeats()) {
+            if (!isHint && !report.skipsRepeats()) {
                 throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
             }
         }

@@ -259,6 +259,24 @@ class CsvLayoutsTest {
     }
 
     @Test
+    void repeatedHeaderOfTwoLinesBehindAMarkGoesWhole() {
+        String top = "\uFEFF\"item\ncode\",price\r\n";
+        byte[] joined = (top + "a,1\r\n" + top + "b,2\r\n").getBytes(UTF_8);
+        assertThat(read(joined, "", 1000)).isEqualTo(read((top + "a,1\r\nb,2\r\n").getBytes(UTF_8), "", 1000));
+    }
+
+    @Test
+    void laterLineThatNamesTheSeparatorIsNeverStoredUnasked() {
+        String joined = "sep=;\nk;v\na;1\nsep=;\nk;v\nb;2\n";
+        AlmanacException refusal = refusal(() -> read(joined.getBytes(UTF_8), "", 9));
+        assertThat(refusal).hasMessageContainingAll("separator", "report_lines=skip");
+        assertThat(refusal.problem().details()).containsEntry("line", 4L);
+        assertReads(joined, "report_lines=skip", "k¦v/a¦1/b¦2");
+        assertReads("k;v\nsep=;\n", "report_lines=keep", "k¦v/sep=¦");
+        assertReads("k;v\n\"sep=\";\n", "", "k¦v/sep=¦");
+    }
+
+    @Test
     void joinedPowerShellFilesLoseTheirTypeLines() {
         String top = "#TYPE Selected.System.ServiceProcess.ServiceController\r\n\"Name\"\r\n";
         assertReads(top + "\"a\"\r\n" + top + "\"b\"\r\n", "report_lines=skip", "Name/a/b");
