@@ -40,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** Merges runs that are too large for a committer, away from the edit path. */
 public final class Compactor {
     private static final int MERGES_AT_ONCE = 8;
+    /** A partition is in buffers that grow, and then in its files. */
+    private static final int COPIES = 3;
 
     /** Asks for adjacent runs of a table to be merged. The table had them at {@code generation}. */
     @JsonTypeName("merge")
@@ -77,7 +79,7 @@ public final class Compactor {
 
     public void start() {
         node.calls().answer(Merge.class, merge -> {
-            boolean small = Run.bytes(merge.inputs()) <= 4L * node.sizes().sliceBytes();
+            boolean small = isSmall(node, Run.bytes(merge.inputs()));
             return (small ? smallMerges : largeMerges).with(() -> compact(merge));
         });
     }
@@ -89,16 +91,23 @@ public final class Compactor {
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
         RunWriter output = new RunWriter(node, objects, hash, partitionBits)
                 .ofDifference(layers.stream().allMatch(layer -> layer.kind().isOfFile()));
+        String owner = isSmall(node, bytes) ? "(small merges)" : "(large merges)";
         for (Slice partition : Slice.ALL.split(partitionBits)) {
-            RunBuffer records = new RunBuffer();
-            for (Slice slice : partition.split(bits)) {
-                Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
-                MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
-                node.compute(() -> records.addAll(cursor, keep));
-            }
-            output.add(partition.index(), records);
+            node.workspace().run(owner, COPIES * (bytes >> partitionBits), () -> {
+                RunBuffer records = new RunBuffer();
+                for (Slice slice : partition.split(bits)) {
+                    Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
+                    MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+                    node.compute(() -> records.addAll(cursor, keep));
+                }
+                output.add(partition.index(), records);
+            });
         }
         return output.finish();
+    }
+
+    private static boolean isSmall(Node node, long bytes) {
+        return bytes <= 4L * node.sizes().sliceBytes();
     }
 
     private boolean compact(Merge merge) {

@@ -1,5 +1,6 @@
 package almanac.engine.upload;
 
+import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.commit.ErasedKeys;
@@ -132,12 +133,17 @@ record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .toList());
         Map<Key, byte[]> found = new HashMap<>();
-        Tasks.forEach(node.scheduler(), batches.size(), 4, index -> {
-            Map<Key, byte[]> rows =
-                    node.fileRows().find(FileRows.Source.of(name, table), batches.get(index), Lane.BULK);
-            rows.forEach((key, row) ->
-                    found.put(key, PurgedNotes.fingerprints(row, table.schema().cellCount())));
-        });
+        long mostBytes = Math.min(table.base().file().bytes(), (long) KEYS_AT_ONCE * Limits.ROW_BYTES);
+        Tasks.forEach(
+                node.scheduler(),
+                batches.size(),
+                4,
+                index -> node.workspace().run(name.tenant(), mostBytes, () -> {
+                    Map<Key, byte[]> rows =
+                            node.fileRows().find(FileRows.Source.of(name, table), batches.get(index), Lane.BULK);
+                    rows.forEach((key, row) -> found.put(
+                            key, PurgedNotes.fingerprints(row, table.schema().cellCount())));
+                }));
         return found;
     }
 

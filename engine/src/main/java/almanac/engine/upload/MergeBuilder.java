@@ -13,7 +13,6 @@ import almanac.engine.storage.RunWriter;
 import almanac.engine.storage.TableScan;
 import almanac.engine.task.Tasks;
 import almanac.format.Base;
-import almanac.format.Commit;
 import almanac.format.Decoder;
 import almanac.format.FileChanges;
 import almanac.format.FileLayer;
@@ -41,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 /** Turns a merge's rows into a run over the previous file. It reads that only by key, through the copies. Tasks only. */
 final class MergeBuilder {
     private static final int AT_ONCE_BITS = 3;
+    /** A partition is in buffers that grow, with a hash for each row, and then in its files. */
+    private static final int COPIES = 4;
+
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
 
     private final Node node;
@@ -53,7 +55,7 @@ final class MergeBuilder {
     private long namedErased;
 
     /** Only for a dry run: the previous file's rows of the keys that it names. */
-    private Run namedBefore = Commit.NO_CHANGE;
+    private final List<Run> namedBefore = new ArrayList<>();
 
     /** The schema is the table's, without the delete column. */
     MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema) {
@@ -83,7 +85,7 @@ final class MergeBuilder {
             return current;
         }
         Base base = current.base();
-        FileLayer file = FileLayer.EMPTY.withDifferences(List.of(namedBefore));
+        FileLayer file = FileLayer.EMPTY.withDifferences(List.copyOf(namedBefore));
         Base.Live content = Base.Live.of(current.schema(), file);
         return new Table(
                 current.snapshot(),
@@ -117,25 +119,31 @@ final class MergeBuilder {
         int bitsForSize = Slice.bitsToSplit(rows.recordBytes(), node.sizes().runFileBytes() / 4);
         int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits).ofDifference(true);
+        long partitionBytes = COPIES * (rows.recordBytes() >> runBits)
+                + (upload.options().dryRun() ? node.sizes().runFileBytes() : 0);
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
-        Tasks.forEach(node.scheduler(), 1 << runBits, 1 << AT_ONCE_BITS, partition -> {
-            RunBuffer records = new RunBuffer();
-            RunBuffer oldRecords = upload.options().dryRun() ? new RunBuffer() : null;
-            for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
-                compare(slice, sorted.read(slice), records, oldRecords);
-            }
-            run.add(partition, records);
-            if (oldRecords != null) {
-                before.add(partition, oldRecords);
-            }
-        });
+        Tasks.forEach(
+                node.scheduler(),
+                1 << runBits,
+                1 << AT_ONCE_BITS,
+                partition -> node.workspace().run(upload.table().tenant(), partitionBytes, () -> {
+                    RunBuffer records = new RunBuffer();
+                    OldRows oldRecords = upload.options().dryRun() ? new OldRows(objects) : null;
+                    for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
+                        compare(slice, sorted.read(slice), records, oldRecords);
+                    }
+                    run.add(partition, records);
+                    if (oldRecords != null) {
+                        before.add(partition, oldRecords.records);
+                    }
+                }));
         if (upload.options().dryRun()) {
-            namedBefore = before.finish();
+            namedBefore.add(before.finish());
         }
         return run.finish();
     }
 
-    private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable RunBuffer oldOut) {
+    private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable OldRows oldOut) {
         List<Key> keys = rows.keys();
         for (int next = 0; next < keys.size(); ) {
             int from = next;
@@ -143,6 +151,9 @@ final class MergeBuilder {
             List<byte @Nullable []> old = previousRows(slice, rest);
             FileChanges found = node.compute(() -> add(rows, from, old, out, oldOut));
             changes = changes.plus(found);
+            if (oldOut != null) {
+                oldOut.saveIfMany();
+            }
             next += old.size();
         }
         if (table.base().file().erasedRows() > 0) {
@@ -176,7 +187,7 @@ final class MergeBuilder {
     }
 
     private FileChanges add(
-            SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable RunBuffer oldOut) {
+            SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable OldRows oldOut) {
         FileChanges found = FileChanges.NONE;
         for (int index = 0; index < old.size(); index++) {
             Value after = valueOf(rows.cells().get(from + index));
@@ -184,7 +195,7 @@ final class MergeBuilder {
             Key key = rows.keys().get(from + index);
             out.add(key, after);
             if (oldOut != null && before != null) {
-                oldOut.add(key, new Value(Layer.Kind.CHANGED, before));
+                oldOut.add(key, before);
             }
             found = found.plus(FileChanges.ofRow(before, after.cellsOver(null)));
         }
@@ -205,5 +216,32 @@ final class MergeBuilder {
         return mark.equalsIgnoreCase("true") || mark.equals("1")
                 ? REMOVED
                 : new Value(Layer.Kind.CHANGED, Arrays.copyOf(cells, end));
+    }
+
+    /** A partition's share of {@link #namedBefore}. They may be far wider than the rows that name them. */
+    private final class OldRows {
+        final ObjectWriter objects;
+        RunBuffer records = new RunBuffer();
+        long bytes;
+
+        OldRows(ObjectWriter objects) {
+            this.objects = objects;
+        }
+
+        void add(Key key, byte[] cells) {
+            records.add(key, new Value(Layer.Kind.CHANGED, cells));
+            bytes += key.bytes().length + cells.length;
+        }
+
+        /** As a run of their own. No key is in two runs, so their order doesn't count. */
+        void saveIfMany() {
+            if (bytes > node.sizes().runFileBytes() / 2) {
+                RunWriter run = new RunWriter(node, () -> objects, table.hash(), 0);
+                run.add(0, records);
+                namedBefore.add(run.finish());
+                records = new RunBuffer();
+                bytes = 0;
+            }
+        }
     }
 }

@@ -20,6 +20,7 @@ import almanac.engine.serve.Staging;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectWriter;
+import almanac.engine.task.Permits;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
 import almanac.format.FileLayer;
@@ -34,16 +35,27 @@ import java.util.List;
  */
 public final class Purges {
     private static final int ATTEMPTS = 3;
+    private static final int SMALL_AT_ONCE = 8;
+    private static final int MEDIUM_ROW_FILES = 16;
     private static final int ROUNDS = 10;
 
     private record Purge(String kind) {}
 
     private final Node node;
     private final UploadLog log;
+    // A purge holds a few row files throughout. Tables of each size have their own turns, so none waits for a far
+    // longer one.
+    private final Permits smallTurns;
+    private final Permits mediumTurns;
+    private final Permits largeTurns;
 
     public Purges(Node node, UploadLog log) {
         this.node = node;
         this.log = log;
+        int large = Math.clamp(node.settings().cacheBytes() / 4 / node.sizes().rowFileBytes(), 1, SMALL_AT_ONCE);
+        this.smallTurns = new Permits(node.scheduler(), SMALL_AT_ONCE);
+        this.mediumTurns = new Permits(node.scheduler(), large);
+        this.largeTurns = new Permits(node.scheduler(), large);
     }
 
     public Outcome.Erased purge(TableName name, Caller caller) {
@@ -59,7 +71,7 @@ public final class Purges {
                     throw node.table(name).version() == 0 ? name.notFound() : busy();
                 });
             } else if (outcome == null) {
-                outcome = log.inSlot(name, () -> attempt(name, request));
+                outcome = log.inSlot(name, () -> turnsFor(name).with(() -> attempt(name, request)));
             }
             switch (outcome) {
                 case Outcome.Erased erased -> {
@@ -73,6 +85,14 @@ public final class Purges {
             }
         }
         throw busy();
+    }
+
+    private Permits turnsFor(TableName name) {
+        Table table = node.table(name);
+        long bytes = table.bytes() + Run.bytes(table.snapshot().outcomes());
+        return bytes <= node.sizes().sliceBytes()
+                ? smallTurns
+                : bytes <= (long) MEDIUM_ROW_FILES * node.sizes().rowFileBytes() ? mediumTurns : largeTurns;
     }
 
     private Outcome attempt(TableName name, Request request) {

@@ -10,6 +10,7 @@ import almanac.engine.Ids;
 import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
@@ -17,6 +18,7 @@ import almanac.engine.port.Encoding;
 import almanac.engine.upload.Part;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Run;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -218,5 +220,57 @@ class BoundedUploadsTest {
                 .body(scene.outside, 0, false);
         scene.call(engine ->
                 engine.builder().parts().putPart(table, new Caller("", "part"), upload, 1, body, Encoding.PLAIN));
+    }
+
+    @Test
+    void restoresAndPurgesTakeTurnsForTheirMemory() {
+        Scene.small(scene -> {
+            scene.replace("", file(WIDE));
+            scene.delete("k0");
+            CompletableFuture<Boolean> release = new CompletableFuture<>();
+            for (String owner : List.of(TABLE.tenant(), "(small merges)")) {
+                scene.front.serve(engine -> engine.node()
+                        .workspace()
+                        .with(owner, Long.MAX_VALUE, () -> engine.node().await(release)));
+            }
+            TableName edited = new TableName("other", "t");
+            scene.send(scene.upload(edited, "", "id,a", "k,1"));
+            long version = scene.send(scene.edit(edited, Edit.Op.PUT, "k", "a=2"));
+
+            CompletableFuture<Long> restore = scene.start(
+                    scene.auditor.ask(scene.auditor.ledger(edited), new Intent.Restore(version, null, null, false)));
+            List<CompletableFuture<?>> purges = IntStream.range(0, 5)
+                    .<CompletableFuture<?>>mapToObj(number -> scene.front.serve(
+                            engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge" + number))))
+                    .toList();
+            scene.outside.sleep(1000);
+            assertThat(restore).isNotDone();
+            assertThat(scene.front.engine.node().catalog().list(Claims.Claim.FAMILY, ""))
+                    .as("the pins of one purge and the restore")
+                    .filteredOn(claim -> claim.get().pinned() != null)
+                    .hasSize(2);
+
+            release.complete(true);
+            assertThat(scene.outside.await(restore)).isEqualTo(version + 1);
+            purges.forEach(scene.outside::await);
+        });
+    }
+
+    @Test
+    void dryRunOfASmallMergeSavesTheWideRowsThatItNamesInParts() {
+        Scene.small(scene -> {
+            scene.replace("", file(WIDE + WIDE));
+            List<String> puts = new ArrayList<>();
+            scene.network.watch(message -> puts.add(message.what()));
+
+            UploadResult result = scene.replace("mode=merge&dry_run=true", file("short"));
+
+            assertThat(result.preview().changed()).isEqualTo(ROWS);
+            assertThat(result.preview().added()).isZero();
+            assertThat(puts.stream().distinct())
+                    .filteredOn(what -> what.startsWith("put run"))
+                    .as("a label, and 40 MB in parts")
+                    .hasSizeGreaterThanOrEqualTo(3);
+        });
     }
 }

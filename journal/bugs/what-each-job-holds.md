@@ -1,0 +1,52 @@
+# What each route and job holds at once
+
+Names: the suspected crashes; invariant 9
+State: fixed, but for the gaps at the end, which were read and not shown
+
+A model went through the routes and background jobs for work that is bounded by its bytes as sent or stored, and not by what they become in memory. *Tried* means on a cluster with a builder of 512 MB and other nodes
+of 256 MB, one kind of work at a time. The rest was read.
+
+## Suspected crashes
+
+| Suspect | Result |
+|---|---|
+| `GET T` | Real: [fixed](replies-built-before-their-charge.md) |
+| The list of tables, placement | Tried with 30,000 tables and 900 unread replies: no crash. They are charged now all the same |
+| Paused HTTP/2 bodies | [Fixed earlier](connections-without-a-token.md). Not tried again |
+| Many wide CSV or Parquet uploads | Not real as tried: 300 Parquet files, 200 of JSON Lines and 200 with 500 names of 1 KiB got 200 or 429. Their sorts [have a bound now](work-of-many-uploads-at-once.md) |
+| A huge file of duplicates | Real: [fixed](file-of-duplicates-ends-a-copy.md) |
+| Over 30,000 mappings | [Fixed earlier](small-tables-fill-the-heap.md) for keyed files. Not tried |
+| A bad sector in a backup | `FileRef.verifyMapped` reads a copy of each step and turns the fault into damage, so `isIntact` says no. `CopyFolderTest` shows that for a page that fails. Not tried on a backup |
+| Long distinct names in nested JSON | Not real any more: 200 MB of names of 20 KB, and 10 million short distinct ones, were both taken, in 44 s together on an overloaded machine |
+
+## Routes and jobs
+
+| Work | Holds at once | Bound for the node | Tried |
+|---|---|---|---|
+| Lookups, edits, pages, changes, exports | What [the budget's table](../../docs/quotas.md#a-nodes-budget) says | Budget | Four exports of 700 MB |
+| Lists, placement, status of an upload | A page of 10,000, or all placements | Four workers build them; then the budget | Lists, placement |
+| Receiving a file | Text, pages, packed rows | The parser's memory, the outbox, the budget | Yes |
+| Sorting a small table | About four times its 32 MiB | Workspace | 4 million short rows, four at once |
+| A difference | An eighth of the heap, and partitions | One large at a time; workspace | 100 MB of 700 |
+| Copying repeated rows, joining parts, finding a duplicate's lines | Whole row files | Workspace | The first two |
+| A merge of a file | Its sorter, partitions, a dry run's old rows | One large at a time; workspace | Yes |
+| A rebase | 32 MiB a partition | Workspace; on copies the budget | 48 at once |
+| A dry run's comparison | A slice and 8 MiB of rows | The computing threads | Yes |
+| Restore, undo, compaction, remnants | Three times a run's file | Workspace | 32 restores |
+| Purge, fold | Three row files, and 64 rows for each read | Turns; workspace | 30 purges |
+| Indexing on a copy | A row file and its hashes, or one bucket's duplicates | Threads by heap | 16 million rows |
+| Copies | Objects, small files, columns, filters of ranges | [Half of the heap, and `cache_megabytes` twice](records-and-copies-without-a-limit.md) | 39,651 tables, then 429; a restart |
+| Records of parts | Up to 2.3 KB each | 48 MiB | 16,922, then 429; a commit of 10,000 |
+| Records of uploads and refused names | 2 MiB, and 10,000 | For each tenant; then as tables | Names |
+
+## Gaps
+
+- The bounds are separate. On a builder of 512 MB they add up to more than the heap, so it can end if all are full at one moment. A step that needs more than half of the workspace is counted as half.
+- A rebase sizes its slices by the average row of keyed files. Edits of just the few wide rows in a large difference can read more.
+- The output of a committer's last round, up to 8 MiB for each table, is uncounted while it waits for a pack.
+- The cleaner holds a whole listing of the store, and three copies of one segment, which is usually 32 MiB and at most about 200.
+- Requests other than `GET T` decode a table's columns, up to about 1 MB, without a charge. So does an upload's reply, which repeats them.
+- A part that came before part 1 with other columns is rewritten four row files at a time, outside the workspace.
+- Moving copies off a lost node doesn't ask whether the others are full. Row files take a mapping each, and aren't counted among the 30,000.
+- A dropped table keeps its pointer for good. These count toward a full node, but toward no tenant's quota.
+- Backup and recovery run in the command's own process, and were not gone through. Nor were the insides of the store and RESP.
