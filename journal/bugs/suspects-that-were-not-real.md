@@ -24,4 +24,4 @@ All three do go wrong across the upgrade from 0.1.0. That release stored no key 
 ## The rest of the list
 
 These were real, and have their own files: [a stale index](old-index-under-a-new-name.md), [a failed group of a log](failed-and-torn-log-writes.md), [an undo onto a bad block](commits-on-lost-files.md),
-[a restarted builder's clock](restarted-clock-settles-early.md), [a killed export](killed-export-in-folder.md), [a proxy's 4xx](proxy-page-read-as-refusal.md) and [the header `,team`](one-column-read-as-title.md).
+[a restarted builder's clock](restarted-clock-settles-early.md), [a deletion before an undo](undo-lets-a-deletion-settle.md), [a killed export](killed-export-in-folder.md), [a proxy's 4xx](proxy-page-read-as-refusal.md) and [the header `,team`](one-column-read-as-title.md).

@@ -131,6 +131,11 @@ public final class RebaseRule {
         return !written.isEmpty();
     }
 
+    /** Whether a restore writes {@link #notes} over those that it brings back, since they would let a deletion settle. */
+    public boolean outranksRestoredNotes() {
+        return terms.earlier() == Terms.Earlier.GIVE_WAY && notesDeletion && keyWasAbsent && fresh.isRow();
+    }
+
     /** Whether they differ from those, which may be none. */
     public boolean changesNotes(ValueAt stored) {
         return stored.exists() ? !Notes.areSame(notes(), stored) : !written.isEmpty();
@@ -277,6 +282,15 @@ public final class RebaseRule {
             uploadsWithKey = Math.min(uploadsWithKey + 1, UPLOADS_THAT_FIX_A_DELETION);
         }
         notesDeletion = verdict == Verdict.STAYS;
+        if (outranksRestoredNotes()) {
+            // The count of a deletion that comes back is in the notes that these hide, so it is taken to be full.
+            boolean repeatsRestored = restored.exists()
+                    && restored.toValue()
+                                    .entry(sources.length, fresh.toRow(sources.length))
+                                    .presence()
+                            == Presence.ABSENT;
+            uploadsWithKey = repeatsRestored ? UPLOADS_THAT_FIX_A_DELETION : 0;
+        }
         return verdict;
     }
 

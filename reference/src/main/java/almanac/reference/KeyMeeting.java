@@ -128,13 +128,19 @@ final class KeyMeeting {
         boolean isLater = source.isDeletion() ? !later.isEmpty() || replaced : before.editedAt() > incoming.base();
         // Only a patch leaves in force a deletion that comes back, and so stays whole.
         boolean overFile = emptied || replaced && source.row() == null;
+        // The file that comes back has a key that the last one lacked when it was deleted.
+        boolean staysOfNothing =
+                isLater && before.isDeletion() && before.deletion().ofNothing() && fileRow != null;
+        Deletion ofLater = staysOfNothing
+                ? new Deletion(source.isDeletion() ? 2 : 0, true)
+                : source.deletion().saved(fileRow == null);
         Edited after = (isLater ? before : source)
                 .over(
                         held.isEmpty() ? fileRow : orWhole(overFile ? fileRow : source.row()),
                         incoming.columns(),
                         held,
-                        source.met(),
-                        isLater ? source.deletion().saved(fileRow == null) : source.deletion());
+                        staysOfNothing ? Map.of() : source.met(),
+                        isLater ? ofLater : source.deletion());
         countOverwritten(earlier, after);
         return after;
     }

@@ -81,7 +81,7 @@ final class Meetings {
         if (givesWay ? rule.isRebased() : writesEntry) {
             add(edits, batch, rule.entry());
         }
-        if (writesNotes && !givesWay) {
+        if (givesWay ? rule.outranksRestoredNotes() : writesNotes) {
             add(notes, batch, rule.notes());
         }
         if (lists) {

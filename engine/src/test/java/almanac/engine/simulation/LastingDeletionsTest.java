@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion ends by the rule or by an edit, and never with age. */
 class LastingDeletionsTest {
@@ -121,6 +123,27 @@ class LastingDeletionsTest {
             scene.delete("k1");
             scene.undo(restored);
             scene.replace("", file(2, "1"));
+            scene.replace("", file(1, "1"));
+            scene.replace("", file(1, "1"));
+
+            scene.replace("", file(2, "1"));
+
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionOfAKeyThatAnUndoneFileLackedNeverSettles(boolean wasDeletedBefore) {
+        Scene.small(scene -> {
+            scene.replace("", file(2, "1"));
+            new ScriptedTable(scene).setSettleHours(0);
+            if (wasDeletedBefore) {
+                scene.delete("k1");
+            }
+            UploadResult cut = scene.replace("", file(1, "1"));
+            scene.delete("k1");
+            scene.undo(cut);
             scene.replace("", file(1, "1"));
             scene.replace("", file(1, "1"));
 
