@@ -17,14 +17,14 @@ Only committers told the others whether they reached the store. A builder that a
 
 ## Fix
 
-Builders report it too. One that has been cut off for 2 s, while another has not, comes last for all of a builder's work, calls to it are given up, and another takes its accepted uploads over. That costs an upload no attempt. When all are cut off, nothing moves.
+Builders report it too. One that has been cut off for 2 s, while another has not, comes last for all of a builder's work, calls to it are given up, and another takes its accepted uploads over. That costs an upload no attempt. When all are cut off, nothing moves. A bucket is probed once calls to it have gone unanswered for a second, and counts as out of reach if that fails too.
 
 A mark in the pointer service's map, as for a broken scratch disk, was not used: each of the five places that choose a builder would have had to heed it.
 
 ## Cost
 
-An upload that moves starts its build over.
+An upload that moves starts its build over. The probe of a bucket is a listing, so keys that may read but not write go unnoticed.
 
 ## Test
 
-`CutLinksTest.workMovesOffABuilderThatCannotReachTheStoreAndCostsNoAttempt`, which failed before the fix. `uploadStaysWhereItIsWhileNoBuilderReachesTheStore` guards the other side.
+`CutLinksTest.workMovesOffABuilderThatCannotReachTheStoreAndCostsNoAttempt`, which failed before the fix. `uploadStaysWhereItIsWhileNoBuilderReachesTheStore` guards the other side. The bucket has only a test against a scripted server, in `S3FailureTest`.

@@ -92,7 +92,7 @@ final class Lane {
         } else if (lookup.overQuota != null) {
             fail(lookup, lookup.overQuota);
         } else if (lookup.lastProblem != null
-                && !lookup.asked.isEmpty()
+                && (openLinks > 0 || !lookup.asked.isEmpty())
                 && ageNanos > options.longWaitNanos()
                 && !shares.letWait(lookup)) {
             fail(lookup, lookup.lastProblem);

@@ -74,6 +74,23 @@ class EnrichmentTest extends FakeCluster {
     }
 
     @Test
+    void tableWhoseCopyIsDeadLeavesRoomForOthers() throws IOException {
+        lookups = almanac.openLookups(HEDGING.withMaxPendingKeys(100));
+        answeringCopy(PRICES);
+        copies.get(2).kill();
+        List<CompletableFuture<Rows>> stuck = Stream.generate(() -> lookups.getAsync(query("acme/hosts", "k")))
+                .limit(100)
+                .toList();
+
+        await(() -> stuck.stream()
+                        .filter(CompletableFuture::isCompletedExceptionally)
+                        .count()
+                == 75);
+        assertThat(lookups.getAll(Stream.generate(() -> query("k")).limit(75).toList()))
+                .allMatch(rows -> rows.found(0));
+    }
+
+    @Test
     void eachQueryOfManyFailsAloneAndNoFailurePassesForAMiss() {
         refuse("none/hosts", "TABLE_NOT_FOUND There is no such table. stale=1");
         refuse("loud/hosts", OVER_QUOTA);

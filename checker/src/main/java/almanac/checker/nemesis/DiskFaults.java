@@ -17,7 +17,8 @@ final class DiskFaults {
     private static final long HIT_PATIENCE_MICROS = 8_000_000;
     private static final long RECOVERY_PATIENCE_MICROS = 120_000_000;
     private static final int SECTOR_ROUNDS = 3;
-    private static final Set<String> NOT_DATA = Set.of("node.log", "pid");
+    /** No node reads these again. */
+    private static final Set<String> NOT_DATA = Set.of("node.log", "pid", "in_use.lock", "raft-meta", "raft-meta.conf");
 
     private final Scene scene;
     private final LocalCluster local;

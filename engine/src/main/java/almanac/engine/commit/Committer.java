@@ -10,6 +10,8 @@ import almanac.engine.admit.Charge;
 import almanac.engine.history.History;
 import almanac.engine.quota.Allowances;
 import almanac.engine.quota.Quotas;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.FileRows;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -71,20 +73,41 @@ public final class Committer {
             start(waiting);
         } else if (bytes <= Limits.LIGHT_BYTES) {
             charge.add(bytes);
-            inItsTurn(waiting);
+            onceReadable(waiting);
         } else {
             // It is in memory while it waits, so it must fit as it is.
             charge.add(waiting.bytes());
             node.scheduler().start("admit", () -> {
                 try {
                     charge.awaitInTurn(bytes - waiting.bytes());
-                    inItsTurn(waiting);
+                    onceReadable(waiting);
                 } catch (AlmanacException e) {
                     waiting.outcome().completeExceptionally(e);
                 }
             });
         }
         return outcome;
+    }
+
+    /** An edit whose rows can't be read yet waits apart, since it would hold up and then fail its whole batch. */
+    private void onceReadable(Waiting waiting) {
+        TableName name = waiting.write().table();
+        if (!waiting.readsRows() || !node.fileRows().mayBeUnopened(name)) {
+            inItsTurn(waiting);
+            return;
+        }
+        node.scheduler().start("await rows", () -> {
+            try {
+                node.fileRows().awaitOpen(FileRows.Source.of(name, node.table(name)));
+            } catch (RuntimeException e) {
+                // The table's writer explains a loss.
+                if (!Damage.isLoss(e)) {
+                    waiting.outcome().completeExceptionally(e);
+                    return;
+                }
+            }
+            inItsTurn(waiting);
+        });
     }
 
     private void inItsTurn(Waiting waiting) {

@@ -35,6 +35,11 @@ record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outc
         return write.operation() instanceof Operation.Settle;
     }
 
+    boolean readsRows() {
+        return write.operation() instanceof Operation.EditRows rows
+                && rows.edits().stream().anyMatch(Edit::readsRow);
+    }
+
     boolean isEdit() {
         return write.operation() instanceof Operation.EditRows;
     }

@@ -24,8 +24,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -64,6 +66,9 @@ public final class FileRows {
     private final Members members;
     private final Catalog catalog;
     private final LayerReader layers;
+    /** The tables whose rows no holder gave when last asked, and no builder has given since. */
+    private final Set<TableName> unopened = new HashSet<>();
+
     private int turn;
 
     public FileRows(
@@ -135,6 +140,19 @@ public final class FileRows {
         return ask(source, subject -> new RowSetHost.Find(subject, keys), lane);
     }
 
+    /** Whether a read of the table's row files, if it has any, may have to wait until a builder has opened them. */
+    public boolean mayBeUnopened(TableName table) {
+        return unopened.contains(table) || holdersOf(table).stream().noneMatch(members::isLive);
+    }
+
+    /** Returns once some node answers from the row files, and throws if none does within a few seconds. */
+    public void awaitOpen(Source source) {
+        if (!source.file().rowSet().isEmpty()) {
+            findFirst(source, Keys.of(List.of("any")), Lane.PROMPT);
+        }
+        unopened.remove(source.table());
+    }
+
     /** See {@link RowSetHost.ListDuplicates}. */
     public List<byte[]> duplicates(Source source, int firstPartition) {
         return ask(source, subject -> new RowSetHost.ListDuplicates(subject, firstPartition), Lane.BULK)
@@ -169,13 +187,23 @@ public final class FileRows {
                 ? self
                 : members.ranked(Role.BUILD, source.table().toString()).getFirst();
         Call<R> opening = call.apply(new RowSetHost.Subject(source.table(), set.id(), source.seed(), set));
-        return members.call(builder, opening, lane == Lane.PROMPT ? 3 * PROMPT_MILLIS : OPENING_MILLIS);
+        if (lane != Lane.PROMPT) {
+            return members.call(builder, opening, OPENING_MILLIS);
+        }
+        unopened.add(source.table());
+        R reply = members.call(builder, opening, 3 * PROMPT_MILLIS);
+        unopened.remove(source.table());
+        return reply;
+    }
+
+    private List<String> holdersOf(TableName table) {
+        return requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT)
+                .holders();
     }
 
     /** The live holders, starting with another each time. */
     private List<String> hostsOf(TableName table) {
-        Placement placement = requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT);
-        List<String> holders = new ArrayList<>(placement.holders());
+        List<String> holders = new ArrayList<>(holdersOf(table));
         holders.removeIf(holder -> !members.isLive(holder));
         Collections.rotate(holders, turn++);
         return holders;

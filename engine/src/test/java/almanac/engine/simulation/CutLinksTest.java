@@ -141,6 +141,27 @@ class CutLinksTest {
         });
     }
 
+    @Test
+    void patchesThatWaitForTheRowsOfLostCopiesHoldUpNoPut() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(100, "1"));
+            scene.cluster.with(Role.SERVE).forEach(Machine::crash);
+            scene.outside.sleep(5000);
+            Network.Hold download = scene.network.holdRequests(starting("stream"));
+
+            for (int edit = 0; edit < 10; edit++) {
+                var _ = scene.start(scene.edit(TABLE, Edit.Op.PATCH, "k" + edit, "a=2"));
+                scene.outside.sleep(100);
+                CompletableFuture<Long> put = scene.start(scene.edit(TABLE, Edit.Op.PUT, "new" + edit, "a=2"));
+                scene.outside.sleep(500);
+                assertThat(put).isCompleted();
+            }
+
+            download.release();
+            assertThat(scene.patch("k99", "a=2")).isPositive();
+        });
+    }
+
     private static void cut(Scene scene, Machine one, Machine other) {
         scene.network.cut(one.id, other.id);
         scene.network.cut(other.id, one.id);

@@ -64,6 +64,8 @@ final class LeaderRoute {
     private final Set<Path> beingAsked = new HashSet<>();
     /** The members that last answered as followers of some leader. */
     private final Set<NodeConfig> followers = new LinkedHashSet<>();
+    /** Those that have failed to answer since the last tick. */
+    private final Set<NodeConfig> silent = new LinkedHashSet<>();
     /** Voters that this node's cluster.json doesn't list, as others have named them. */
     private final Map<String, NodeConfig> unlisted = new HashMap<>();
 
@@ -129,6 +131,7 @@ final class LeaderRoute {
     }
 
     private void tick() {
+        askSilentThroughAFollower();
         if (++ticks % TICKS_TO_TRY_DIRECTLY == 0
                 && leader != null
                 && leader.path().way() != null) {
@@ -180,8 +183,16 @@ final class LeaderRoute {
         }
         followers.remove(member);
         if (report == null) {
+            silent.add(member);
+        }
+    }
+
+    private void askSilentThroughAFollower() {
+        if (!silent.isEmpty()) {
+            List<NodeConfig> unanswered = List.copyOf(silent);
+            silent.clear();
             followers.retainAll(members.get());
-            followers.stream().findFirst().ifPresent(way -> askOn(new Path(member, way)));
+            followers.stream().findFirst().ifPresent(way -> unanswered.forEach(member -> askOn(new Path(member, way))));
         }
     }
 

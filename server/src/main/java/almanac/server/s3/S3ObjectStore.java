@@ -31,6 +31,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -68,6 +69,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final String root;
 
     private final BucketMark mark;
+    private final Reach reach;
     private final Troubles troubles;
     private final Connections prompt;
     private final Connections bulk;
@@ -81,6 +83,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
         bucket = settings.bucket();
         root = settings.prefix();
         mark = new BucketMark(this, settings);
+        reach = new Reach(System::nanoTime, () -> get(ObjectNames.PACKS + "probe", 0, 0, Lane.PROMPT));
         prompt = new Connections(settings, "s3-prompt", 128, Duration.ofSeconds(2), Duration.ofSeconds(3));
         bulk = new Connections(settings, "s3-bulk", 32, Duration.ofSeconds(30), Duration.ofMinutes(15));
     }
@@ -131,6 +134,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
                 .prefix(root + prefix)
                 .startAfter(after.isEmpty() ? null : root + after)
                 .maxKeys(Math.min(limit, MAX_KEYS_A_REQUEST))
+                // A stranger's key may have a character that XML can't carry.
+                .encodingType(EncodingType.URL)
                 .build();
         return call(Lane.BULK, prefix, client -> {
             List<Listed> listed = new ArrayList<>();
@@ -184,7 +189,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private void deleteHiddenSegments(S3Client client) {
         List<String> hidden = client
                 .listObjectsV2Paginator(list ->
-                        list.bucket(bucket).prefix(root + ObjectNames.SEGMENTS).delimiter("/"))
+                        list.bucket(bucket).prefix(root + ObjectNames.SEGMENTS).delimiter("/").encodingType(EncodingType.URL))
                 .commonPrefixes()
                 .stream()
                 .map(folder ->
@@ -193,7 +198,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
                 .filter(segment ->
                         client
                                 .listObjectsV2Paginator(
-                                        list -> list.bucket(bucket).prefix(root + segment + "/"))
+                                        list -> list.bucket(bucket).prefix(root + segment + "/").encodingType(EncodingType.URL))
                                 .contents()
                                 .stream()
                                 .findAny()
@@ -206,6 +211,11 @@ public final class S3ObjectStore implements ClosableObjectStore {
     @Override
     public boolean hasRoomForUploads() {
         return System.nanoTime() - fullAtNanos >= FULL_FOR_NANOS;
+    }
+
+    @Override
+    public boolean seemsWritable() {
+        return reach.seemsWhole();
     }
 
     @Override
@@ -304,15 +314,21 @@ public final class S3ObjectStore implements ClosableObjectStore {
     /** The time in the queue counts too. Work that has timed out there is not started. */
     private <T> CompletableFuture<T> call(Lane lane, String name, Function<S3Client, T> work) {
         Connections connections = connections(lane);
+        reach.asked();
         CompletableFuture<T> call = Threads.submit(connections.threads, () -> work.apply(connections.client));
         if (lane == Lane.PROMPT) {
             call.orTimeout(connections.patience.toMillis(), MILLISECONDS);
         }
-        return call.exceptionallyCompose(failure -> {
+        return call.thenApply(answer -> {
+            reach.answered();
+            return answer;
+        }).exceptionallyCompose(failure -> {
             Throwable translated = translate(name, AlmanacException.unwrap(failure));
             if (translated instanceof AlmanacException) {
                 // No success ends it, since a bucket that throttles still lets most calls through.
                 troubles.failed("call S3", bucket, translated);
+            } else {
+                reach.answered();
             }
             return CompletableFuture.failedFuture(translated);
         });

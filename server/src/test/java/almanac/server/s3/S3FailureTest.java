@@ -157,6 +157,37 @@ class S3FailureTest {
     }
 
     @Test
+    void aStrangersKeyThatXmlCannotCarryFailsNoListing() {
+        script.add(exchange -> {
+            boolean encodes = exchange.getRequestURI().getQuery().contains("encoding-type=url");
+            String keys = encodes
+                    ? "<EncodingType>url</EncodingType><Contents><Key>a%01</Key><Size>1</Size></Contents>"
+                            + "<Contents><Key>a%2Fb</Key><Size>3</Size></Contents>"
+                    : "<Contents><Key>a&#1;</Key><Size>1</Size></Contents>"
+                            + "<Contents><Key>a/b</Key><Size>3</Size></Contents>";
+            byte[] body = page("<IsTruncated>false</IsTruncated>" + keys).getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        assertThat(store.list("", "", 10).join()).containsExactly(new Listed("a/b", 3));
+    }
+
+    @Test
+    void aBucketThatTurnsThisNodeAwaySeemsUnwritableUntilAProbeGetsThrough() {
+        IntStream.range(0, 1000).forEach(_ -> error(403, "AccessDenied"));
+        assertThat(store.seemsWritable()).isTrue();
+        assertFails(store.put("object", new byte[1], BULK), "unavailable");
+        StoreCluster.await("a probe has failed too", () -> !store.seemsWritable());
+
+        IntStream.range(0, 1000).forEach(_ -> answer(200, page("<IsTruncated>false</IsTruncated>")));
+        while (script.size() > 1000) {
+            script.remove();
+        }
+        StoreCluster.await("a probe is answered", store::seemsWritable);
+    }
+
+    @Test
     void aWholeObjectIsNotTakenForARange() {
         answer(200, "whole");
         assertFails(store.get("object", 2, 2, BULK), "unavailable");
