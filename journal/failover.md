@@ -98,7 +98,7 @@ Not built: shorter timeouts, which also make the leader give up sooner in a paus
 (*) One member's host withheld a fifth to a quarter of its two cores, and every starred fault needed that member. Without the rehearsal it won three elections in four seconds, since it could not keep the lead.
 With it, it held the lead in the kill. But at the two freezes it had been restarted 40 s before: once it was not yet ready, and once it was rehearsing and 3 s behind, so the rehearsal has a price on such a machine.
 
-**Left open: the backlog.** An outage of 5 s became waits of 10 to 52 s, while clients sent each silent edit again and got 429s. Committers should join a resent edit to the one that waits. That is not built.
+**Left open: the backlog.** An outage of 5 s became waits of 10 to 52 s, while clients sent each silent edit again and got 429s. Committers should join a resent edit to the one that waits. That is not built; [the Java client bounds its attempts instead](bugs/backlog-after-outage.md).
 
 A frozen committer cost 1.2 s: a ping's pause and its timeout of 0.7 s, and then cold caches. With 0.4 s, while another committer is fit, it cost 0.64.
 

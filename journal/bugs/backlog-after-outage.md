@@ -21,6 +21,8 @@ A client has about 1,000 edits under way, shared evenly among its tables, and th
 
 Joining a resent edit to its first attempt at the committer was not built: it would save neither the connections nor the requests.
 
+On a quiet machine the tester's script then passed three times of three, with waits of 2.5 to 2.7 s beyond the outage. On one with two to three times as much work as cores it still failed: 7, 7 (both with half as many turns) and 17 s, though every edit had an outcome. The edits that were made during the outage still have to be worked off.
+
 ## Cost
 
 One client's edits are bounded by 1,024 for each round trip: about 10,000 a second at 100 ms. Other programs must bound their own retries.

@@ -188,21 +188,22 @@ public final class S3ObjectStore implements ClosableObjectStore {
      */
     private void deleteHiddenSegments(S3Client client) {
         List<String> hidden = client
-                .listObjectsV2Paginator(list ->
-                        list.bucket(bucket).prefix(root + ObjectNames.SEGMENTS).delimiter("/").encodingType(EncodingType.URL))
+                .listObjectsV2Paginator(list -> list.bucket(bucket)
+                        .prefix(root + ObjectNames.SEGMENTS)
+                        .delimiter("/")
+                        .encodingType(EncodingType.URL))
                 .commonPrefixes()
                 .stream()
                 .map(folder ->
                         folder.prefix().substring(root.length(), folder.prefix().length() - 1))
                 .filter(ObjectNames::isOurs)
-                .filter(segment ->
-                        client
-                                .listObjectsV2Paginator(
-                                        list -> list.bucket(bucket).prefix(root + segment + "/").encodingType(EncodingType.URL))
-                                .contents()
-                                .stream()
-                                .findAny()
-                                .isEmpty())
+                .filter(segment -> client
+                        .listObjectsV2Paginator(list ->
+                                list.bucket(bucket).prefix(root + segment + "/").encodingType(EncodingType.URL))
+                        .contents()
+                        .stream()
+                        .findAny()
+                        .isEmpty())
                 .toList();
         delete(client, hidden);
     }
@@ -320,18 +321,19 @@ public final class S3ObjectStore implements ClosableObjectStore {
             call.orTimeout(connections.patience.toMillis(), MILLISECONDS);
         }
         return call.thenApply(answer -> {
-            reach.answered();
-            return answer;
-        }).exceptionallyCompose(failure -> {
-            Throwable translated = translate(name, AlmanacException.unwrap(failure));
-            if (translated instanceof AlmanacException) {
-                // No success ends it, since a bucket that throttles still lets most calls through.
-                troubles.failed("call S3", bucket, translated);
-            } else {
-                reach.answered();
-            }
-            return CompletableFuture.failedFuture(translated);
-        });
+                    reach.answered();
+                    return answer;
+                })
+                .exceptionallyCompose(failure -> {
+                    Throwable translated = translate(name, AlmanacException.unwrap(failure));
+                    if (translated instanceof AlmanacException) {
+                        // No success ends it, since a bucket that throttles still lets most calls through.
+                        troubles.failed("call S3", bucket, translated);
+                    } else {
+                        reach.answered();
+                    }
+                    return CompletableFuture.failedFuture(translated);
+                });
     }
 
     /** Only NoSuchKey means missing: a missing bucket is a 404 too. */

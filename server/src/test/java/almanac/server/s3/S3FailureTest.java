@@ -175,15 +175,12 @@ class S3FailureTest {
 
     @Test
     void aBucketThatTurnsThisNodeAwaySeemsUnwritableUntilAProbeGetsThrough() {
-        IntStream.range(0, 1000).forEach(_ -> error(403, "AccessDenied"));
+        error(403, "AccessDenied");
+        error(403, "AccessDenied");
+        answer(200, page("<IsTruncated>false</IsTruncated>"));
         assertThat(store.seemsWritable()).isTrue();
         assertFails(store.put("object", new byte[1], BULK), "unavailable");
         StoreCluster.await("a probe has failed too", () -> !store.seemsWritable());
-
-        IntStream.range(0, 1000).forEach(_ -> answer(200, page("<IsTruncated>false</IsTruncated>")));
-        while (script.size() > 1000) {
-            script.remove();
-        }
         StoreCluster.await("a probe is answered", store::seemsWritable);
     }
 
