@@ -9,7 +9,7 @@ A model, by reading and with a throwaway script. A model fixed it.
 
 ## How it showed
 
-900 requests at once for `GET T`, of a table with 500 names of 1 KiB, ended a node of 256 MB. As many unread lists or placements of 30,000 tables did not.
+900 requests at once for `GET T`, of a table with 500 names of 1 KiB, ended a node of 256 MB. As many for its rows or its export ended a builder. As many unread lists or placements of 30,000 tables did not.
 
 ## Cause
 
@@ -17,12 +17,12 @@ Each request decoded the columns and built up to 3 MB of JSON on a charge of 8 K
 
 ## Fix
 
-`GET T` is charged for the table's base before it reads that. Any read's reply is replaced by 429 if its tenant has no room to hold it.
+`GET T`, pages and exports are charged for the table's base before they read that. Any read's reply is replaced by 429 if its tenant has no room to hold it.
 
 ## Cost
 
-Such reads can get 429. `GET T` passes one more barrier.
+Such reads can get 429. 
 
 ## Test
 
-`BoundedUploadsTest.descriptionIsChargedForItsColumnsBeforeTheyAreRead`, which uses the new parameter. The charge for other replies was seen only on a cluster.
+`BoundedUploadsTest.readsAreChargedForTheColumnsBeforeThoseAreRead`, which fails without the charge. The charge for other replies was seen only on a cluster.

@@ -10,7 +10,7 @@ of 256 MB, one kind of work at a time. The rest was read.
 
 | Suspect | Result |
 |---|---|
-| `GET T` | Real: [fixed](replies-built-before-their-charge.md) |
+| `GET T`, and so pages and exports | Real: [fixed](replies-built-before-their-charge.md) |
 | The list of tables, placement | Tried with 30,000 tables and 900 unread replies: no crash. They are charged now all the same |
 | Paused HTTP/2 bodies | [Fixed earlier](connections-without-a-token.md). Not tried again |
 | Many wide CSV or Parquet uploads | Not real as tried: 300 Parquet files, 200 of JSON Lines and 200 with 500 names of 1 KiB got 200 or 429. Their sorts [have a bound now](work-of-many-uploads-at-once.md) |
@@ -45,7 +45,7 @@ of 256 MB, one kind of work at a time. The rest was read.
 - A rebase sizes its slices by the average row of keyed files. Edits of just the few wide rows in a large difference can read more.
 - The output of a committer's last round, up to 8 MiB for each table, is uncounted while it waits for a pack.
 - The cleaner holds a whole listing of the store, and three copies of one segment, which is usually 32 MiB and at most about 200.
-- Requests other than `GET T` decode a table's columns, up to about 1 MB, without a charge. So does an upload's reply, which repeats them.
+- Writes, `last-file` and an upload's report decode a table's columns, up to about 1 MB, without a charge for them. 900 openings, purges or `last-file`s of one such table ended nothing. Many such tables at once were not tried.
 - A part that came before part 1 with other columns is rewritten four row files at a time, outside the workspace.
 - Moving copies off a lost node doesn't ask whether the others are full. Row files take a mapping each, and aren't counted among the 30,000.
 - A dropped table keeps its pointer for good. These count toward a full node, but toward no tenant's quota.

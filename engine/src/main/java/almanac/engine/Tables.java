@@ -20,7 +20,6 @@ import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.TableScan;
 import almanac.format.Base;
 import almanac.format.Schema;
-import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,8 +38,6 @@ public final class Tables {
     private static final long ASK_MILLIS = 1000;
 
     private static final int MAX_COPIES = 1000;
-    /** A base is read, decoded, and written as JSON, where a byte may become six. */
-    private static final int BASE_COPIES = 10;
 
     /** {@code version} is null if the node didn't answer, and 0 if it is still loading. */
     public record CopyVersion(String node, @Nullable Long version) {}
@@ -141,13 +138,7 @@ public final class Tables {
 
     /** The charge covers the table's columns, as they are read and as a reply spells them. */
     public Description describe(TableName name, Charge charge) {
-        node.catalog().sync();
-        Pointer pointer = node.pointer(name).value();
-        if (pointer != null) {
-            Snapshot snapshot =
-                    node.damage().explaining(name, () -> node.snapshots().snapshot(pointer.snapshot()));
-            charge.awaitInTurn((long) BASE_COPIES * snapshot.base().length());
-        }
+        history.chargeBase(name, charge);
         return describe(name);
     }
 

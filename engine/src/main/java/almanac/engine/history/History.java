@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
@@ -11,6 +12,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectWriter;
+import almanac.engine.task.Tasks;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.FileRef;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a table's versions. A version is retained while the horizon hasn't passed the commit that followed it. */
 public final class History {
+    /** A base is read, decoded, and written as JSON, where a byte may become six. */
+    private static final int BASE_COPIES = 10;
+
     /** A version that the cleaner leaves alone until this is closed. */
     public record Pinned(Table table, Claims.Held claim, Runnable cleanUp) implements AutoCloseable {
         @Override
@@ -81,6 +86,20 @@ public final class History {
                 table -> table.base().file().files().stream()
                         .filter(file -> !current.contains(file))
                         .toList());
+    }
+
+    /** Charges a request for the table's columns and list of files, before it reads them. */
+    public void chargeBase(TableName name, Charge charge) {
+        Pointer pointer = node.pointer(name).value();
+        long[] bytes = {0};
+        if (pointer != null) {
+            // The request's own read meets and explains any failure.
+            Tasks.attempt(
+                    "size a base",
+                    () -> bytes[0] =
+                            node.snapshots().snapshot(pointer.snapshot()).base().length());
+        }
+        charge.awaitInTurn(BASE_COPIES * bytes[0]);
     }
 
     /** The latest committed state of a name that is or was a table. */

@@ -134,6 +134,7 @@ public final class Reads {
             throw ErrorCode.VERSION_NOT_FOUND.because("The table's versions go up to " + known.version() + ".");
         }
         node.catalog().awaitUntil(() -> node.pointer(name).get().version() > after, waitMillis);
+        history.chargeBase(name, charge);
         Table current = node.table(name);
         Snapshot latest = current.snapshot();
         long last = Math.min(latest.version(), after + Math.min(limit, MAX_COMMITS_PER_PAGE));
@@ -160,6 +161,7 @@ public final class Reads {
 
     /** @param version that of the first page, or null for the latest */
     public RowPage rows(TableName name, @Nullable Long version, @Nullable String cursor, int limit, Charge charge) {
+        history.chargeBase(name, charge);
         RowCursor from = cursor == null ? null : RowCursor.parse(cursor);
         return atVersion(
                 name,
@@ -170,6 +172,7 @@ public final class Reads {
     /** The edits that a table holds against its file. All the pages that follow from a first one are of its version. */
     public Page<HeldEdit> heldEdits(
             TableName name, boolean onlyClashes, @Nullable String cursor, int limit, Charge charge) {
+        history.chargeBase(name, charge);
         // The version of the page, and then where in it the page starts.
         long[] place = cursor == null ? new long[2] : Page.numbers(cursor, 2);
         return atVersion(
@@ -184,6 +187,7 @@ public final class Reads {
 
     /** For those of the keys that have edits, in the latest version. Each is spelled as it was first given. */
     public List<EditMark> editMarks(TableName name, List<String> keys, Charge charge) {
+        history.chargeBase(name, charge);
         Table table = history.existing(name);
         charge.awaitInTurn(keys.size()
                 * (PageCost.ROW_BYTES + (long) Long.BYTES * table.schema().cellCount()));
@@ -192,6 +196,7 @@ public final class Reads {
 
     /** For each key the row that a lookup at that version would find, or null. */
     public List<@Nullable Map<String, String>> rowsAt(TableName name, long version, List<String> keys, Charge charge) {
+        history.chargeBase(name, charge);
         return atVersion(name, version, table -> new KeyedRows(node, name, table, charge).of(keys));
     }
 
@@ -208,6 +213,7 @@ public final class Reads {
 
     /** Writes all rows of a version, or of the latest. An exception after {@code begin} means that they are incomplete. */
     public void export(TableName name, @Nullable Long version, Output output, Charge charge) {
+        history.chargeBase(name, charge);
         Table latest = version == null ? history.existing(name) : history.latest(name);
         long wanted = version == null ? latest.version() : version;
         // Before the pin, which is a write to the log.

@@ -172,7 +172,7 @@ class BoundedUploadsTest {
     }
 
     @Test
-    void descriptionIsChargedForItsColumnsBeforeTheyAreRead() {
+    void readsAreChargedForTheColumnsBeforeThoseAreRead() {
         Scene.small(scene -> {
             String names = IntStream.range(0, 400)
                     .mapToObj(column -> column + "n".repeat(1000))
@@ -184,6 +184,10 @@ class BoundedUploadsTest {
                     engine -> engine.tables().describe(TABLE, engine.budget().open("acme")));
 
             assertRefused(ErrorCode.TOO_MANY_REQUESTS, describe);
+            assertRefused(
+                    ErrorCode.TOO_MANY_REQUESTS,
+                    () -> scene.call(engine -> engine.reads()
+                            .editMarks(TABLE, List.of("k"), engine.budget().open("acme"))));
             others.close();
             describe.run();
         });
