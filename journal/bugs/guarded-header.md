@@ -1,6 +1,6 @@
 # A spreadsheet's export was refused for its own header
 
-Names: guarded-header
+Names: guarded-header, conn2-5
 State: fixed
 
 ## Who found it

@@ -1,6 +1,6 @@
 # Keys that were typed ahead of the page went astray
 
-Names: try1-2, try1-3, try1-4
+Names: try1-2, try1-3, try1-4, conn2-2 (the deletion; its cell's edit is in undo-removes-a-dropped-row.md)
 State: fixed
 
 ## Who found it

@@ -79,6 +79,23 @@ export function held() {
     assert.deepEqual(await storedRows(), rows);
   });
 
+  for (const [what, line, row, cells] of [
+    ["keeps the row if a file has dropped it", "", "web-1,core,gold", "web-1:tier"],
+    ["follows a file that has changed the cell", "web-1,core,tin\n", "web-1,core,tin", ""],
+  ]) {
+    it(`${what} before an edit is undone`, async () => {
+      await openTable();
+      await typeInto("gold", "slip");
+      await press("Enter");
+      await see("Saved as version 2");
+      await cluster.call("POST", `${table}/replace`, HOSTS.replace("web-1,core,gold\n", line));
+      await press("Control+z");
+      await see("Saved as version 4");
+      assert.equal((await storedRows())[0], row);
+      assert.equal((await heldCells()).join(), cells);
+    });
+  }
+
   it("ends no colleague's edit of the row when it undoes its own", async () => {
     await openTable();
     await typeInto("gold", "slip");

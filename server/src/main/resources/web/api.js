@@ -16,6 +16,7 @@ const TIMEOUT_MILLIS = 30_000;
  * @property {Query} [query]
  * @property {unknown} [body]
  * @property {Record<string, string>} [headers]
+ * @property {string} [expects] a field that a successful reply has if it is Almanac's
  * @property {AbortSignal} [signal] takes the place of the timeout, for a call that may rightly take long
  */
 
@@ -35,12 +36,32 @@ export class ApiError extends Error {
    * @param {string} body which a proxy may have written
    */
   static ofReply(status, body) {
-    try {
-      return new ApiError(status, JSON.parse(body).error);
-    } catch {
-      const message = status === 0 ? "The cluster didn't answer." : `The cluster answered with status ${status}.`;
-      return new ApiError(status, { code: "no_answer", message });
-    }
+    const problem = jsonOf(body)?.error;
+    const isAlmanacs = typeof problem?.code === "string" && /^[a-z_]+$/.test(problem.code);
+    return isAlmanacs ? new ApiError(status, problem) : ApiError.noAnswer(status);
+  }
+
+  /** @param {number} status of a reply that is not Almanac's and so tells nothing, or 0 if there was none */
+  static noAnswer(status) {
+    const foreign = `Something other than the cluster, such as a proxy, answered with status ${status}.`;
+    return new ApiError(status, { code: "no_answer", message: status === 0 ? "The cluster didn't answer." : foreign });
+  }
+}
+
+/** A write may or may not have been saved, or may be yet. */
+export class OutcomeUnknown extends Error {
+  /** @param {unknown} cause */
+  constructor(cause) {
+    super(`${messageOf(cause)} It isn't known whether that was saved. Look before you try again.`, { cause });
+  }
+}
+
+/** @param {string} text */
+function jsonOf(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
   }
 }
 
@@ -53,12 +74,21 @@ export function hasCode(error, code) {
 }
 
 /**
- * Whether another attempt may fare better. Full disks don't clear in seconds.
+ * Whether another attempt may fare better. Full disks don't clear in seconds, and a body doesn't shrink.
  * @param {unknown} error
  */
 function isPassing(error) {
+  return leavesOutcomeOpen(error) && ![413, 507].includes(error.status);
+}
+
+/**
+ * @param {unknown} error
+ * @returns {error is ApiError}
+ */
+function leavesOutcomeOpen(error) {
   return (
-    error instanceof ApiError && ([0, 408, 429].includes(error.status) || (error.status >= 500 && error.status !== 507))
+    error instanceof ApiError &&
+    (hasCode(error, "no_answer") || [408, 429].includes(error.status) || error.status >= 500)
   );
 }
 
@@ -113,8 +143,18 @@ export function failureOf(status, body) {
  */
 function answered(transfer) {
   return transfer.catch((error) => {
-    throw error.name === "AbortError" ? error : ApiError.ofReply(0, "");
+    throw error.name === "AbortError" ? error : ApiError.noAnswer(0);
   });
+}
+
+/**
+ * @param {Response} response a success
+ * @param {Call} call
+ */
+async function replyOf(response, { expects }) {
+  const reply = jsonOf(await answered(response.text()));
+  if (!reply || (expects && reply[expects] === undefined)) throw ApiError.noAnswer(response.status);
+  return reply;
 }
 
 /**
@@ -126,7 +166,7 @@ export async function readTagged(path, call = {}) {
   for (let attempts = 1; ; attempts++) {
     try {
       const response = await request(call.body ? "POST" : "GET", path, call);
-      return { reply: await answered(response.json()), etag: response.headers.get("ETag") ?? "" };
+      return { reply: await replyOf(response, call), etag: response.headers.get("ETag") ?? "" };
     } catch (error) {
       if (!isPassing(error) || attempts === READ_ATTEMPTS) throw error;
       await pause(300 * attempts);
@@ -162,16 +202,16 @@ export async function listAll(path, listName, query) {
 /**
  * @param {string} method
  * @param {string} path
- * @param {Call} call
+ * @param {Call & {expects: string}} call
  * @returns {Promise<any>}
  */
-export function write(method, path, call = {}) {
+export function write(method, path, call) {
   const keyed = { ...call, headers: { ...call.headers, ...idempotencyKey() } };
-  return persist(async () => answered((await request(method, path, keyed)).json()));
+  return persist(async () => replyOf(await request(method, path, keyed), call));
 }
 
 /**
- * Repeats an attempt until its outcome is known, or the user gives up.
+ * Repeats an attempt until its outcome is known, or else throws `OutcomeUnknown`.
  * @template Result
  * @param {() => Promise<Result>} attempt
  * @returns {Promise<Result>}
@@ -181,9 +221,11 @@ export async function persist(attempt) {
     try {
       return await guardAgainstLeaving(attempt());
     } catch (error) {
-      if (!isPassing(error)) throw error;
-      if (attempts % WRITE_ATTEMPTS_BEFORE_ASKING === 0 && !(await wantsToGoOn(error))) {
-        throw new Error("It isn't known whether that was saved. The table's history will tell.");
+      // A token is checked before the idempotency key, so its refusal says nothing of an earlier attempt.
+      const hidesOutcome = attempts > 1 && (hasCode(error, "unauthorized") || hasCode(error, "forbidden"));
+      if (!leavesOutcomeOpen(error) && !hidesOutcome) throw error;
+      if (!isPassing(error) || (attempts % WRITE_ATTEMPTS_BEFORE_ASKING === 0 && !(await wantsToGoOn(error)))) {
+        throw new OutcomeUnknown(error);
       }
       if (attempts > 1) toast(`${messageOf(error)} Trying again…`);
       await guardAgainstLeaving(pause(Math.min(4000, 150 * 2 ** attempts) * (1 + Math.random() / 2)));

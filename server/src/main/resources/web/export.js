@@ -1,6 +1,6 @@
 // Downloads a version as a file. The request needs the token in a header, so a plain link can't do it.
 
-import { request } from "./api.js";
+import { ApiError, request } from "./api.js";
 import { confirm, openDialog, toast, toastError } from "./dialogs.js";
 import { button, choice, element, messageOf } from "./dom.js";
 import { bytes } from "./format.js";
@@ -79,6 +79,7 @@ async function download(table, version, options, large) {
       query: { version, ...options },
       signal: cancel.signal,
     });
+    if (!response.headers.has("Almanac-Version")) throw ApiError.noAnswer(response.status);
     noteExport(table, version);
     let total = 0;
     const counter = new TransformStream({

@@ -120,7 +120,7 @@ async function createTenant() {
       if (!hasCode(error, "tenant_not_found")) throw error;
     });
     if (existing) throw new Error("There is a tenant of that name already.");
-    await write("PUT", path);
+    await write("PUT", path, { expects: "tenant" });
   };
   if (await confirm({ title: "New tenant", accept: "Create", action }, field("Name", name))) {
     location.assign(link(name.value));
@@ -129,7 +129,7 @@ async function createTenant() {
 
 /** @param {string} tenant */
 async function deleteTenant(tenant) {
-  const action = () => write("DELETE", tenantPath(tenant), { signal: new AbortController().signal });
+  const action = () => write("DELETE", tenantPath(tenant), { expects: "tenant", signal: new AbortController().signal });
   const effect = "Its tokens stop working, and all its tables are erased with their history. This can't be undone.";
   if (await confirmByName({ title: `Delete ${tenant}?`, accept: "Delete it", action }, tenant, effect)) {
     location.assign("#/");

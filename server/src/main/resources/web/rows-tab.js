@@ -1,5 +1,6 @@
 // The Rows tab: joins the grid to the table's pages and to its edits.
 
+import { OutcomeUnknown } from "./api.js";
 import { changesTable } from "./changes.js";
 import { confirm, dropUndo, toast, toastError } from "./dialogs.js";
 import { button, element, emptyState, errorNote, fill, form, messageOf } from "./dom.js";
@@ -193,7 +194,7 @@ class RowsTab {
     this.#editsBegun++;
     dropUndo();
     const result = await guardAgainstLeaving(this.#writes(edit)).catch((error) =>
-      toastError(`Couldn't ${what}. ${messageOf(error)}`),
+      toastError(`${error instanceof OutcomeUnknown ? "Tried to" : "Couldn't"} ${what}. ${messageOf(error)}`),
     );
     await this.#load();
     this.#table.refresh();

@@ -83,7 +83,10 @@ function settingsForm(table, signal) {
     const changes = touched().map(([name, control]) => ({ name, own: entered(control), theirs: stored(name) }));
     const contested = changes.filter(({ name, theirs }) => theirs !== seen[name]);
     if (contested.length > 0 && !(await prefersOwn(contested))) return;
-    await write("PATCH", table.path, { body: Object.fromEntries(changes.map(({ name, own }) => [name, own])) });
+    await write("PATCH", table.path, {
+      body: Object.fromEntries(changes.map(({ name, own }) => [name, own])),
+      expects: "copies",
+    });
     await table.refresh();
     toast("Settings saved");
   };

@@ -57,7 +57,7 @@ export class Table {
     return this.#inTurn(async () => {
       try {
         /** @type {Description} */
-        const description = await read(this.path);
+        const description = await read(this.path, { expects: "version" });
         this.description = description;
         this.failure = null;
         this.saw(description.version);
@@ -82,7 +82,7 @@ export class Table {
    * @returns {Promise<number>}
    */
   async commit(method, subpath, call) {
-    const { version } = await write(method, this.path + subpath, call);
+    const { version } = await write(method, this.path + subpath, { ...call, expects: "version" });
     this.saw(version);
     return version;
   }

@@ -46,7 +46,7 @@ async function issue(tenant) {
   const secret = element("input", { readOnly: true, autofocus: true });
   const action = async () => {
     const body = { access: access.value, name: name.value };
-    secret.value = (await write("POST", tokensPath(tenant), { body })).token;
+    secret.value = (await write("POST", tokensPath(tenant), { body, expects: "token" })).token;
   };
   const fields = [field("Name", name, "The history shows it beside each change."), field("Access", access)];
   if (await confirm({ title: "New token", accept: "Issue", action }, ...fields)) {
@@ -57,7 +57,7 @@ async function issue(tenant) {
 
 /** @param {Token} token */
 async function revoke({ id, name, tenant }) {
-  const action = () => write("DELETE", `${tokensPath(tenant)}/${id}`);
+  const action = () => write("DELETE", `${tokensPath(tenant)}/${id}`, { expects: "revoked" });
   const question = { title: `Revoke ${name ?? id}?`, accept: "Revoke it", danger: true, action };
   if (await confirm(question, element("p", {}, "Whoever uses it is shut out at once. This can't be undone."))) {
     toast(`Revoked ${name ?? id}`);

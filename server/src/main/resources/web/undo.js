@@ -69,7 +69,7 @@ export async function undoneDeletionText(table, key, version) {
  * @param {string} key
  * @param {number} version
  * @param {(row: Row | null, held: string[]) => Row | null} staying null if the row isn't as the edit left it
- * @returns {Promise<number | null>} null if nothing was written, since the row has moved on or the file lacks it
+ * @returns {Promise<number | null>} null if nothing was written, since the row has moved on, or the file lacks it and it shows or has cells that stay
  */
 async function undo(table, key, version, staying) {
   await table.refresh();
@@ -77,10 +77,15 @@ async function undo(table, key, version, staying) {
   const [marks, { rows }] = await Promise.all([marksOf(table, [key]).catch(() => null), table.lookUp([key])]);
   const mark = marks?.get(key);
   if (!description || mark?.version !== version) return null;
-  const cells = staying(rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null, mark.columns);
+  const row = rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
+  const cells = staying(row, mark.columns);
   if (!cells) return null;
-  const patches = Object.keys(cells).length > 0 ? [{ op: "patch", key, row: cells }] : [];
-  const edits = [{ op: "clear", key, unchanged_since: since }, ...patches];
+  /** @type {object[]} */
+  const edits = [{ op: "clear", key, unchanged_since: since }];
+  if (Object.keys(cells).length > 0) edits.push({ op: "patch", key, row: cells });
+  // If a file has dropped the row since, a lone clear would remove it. A patch refuses the batch then, and else is ended again.
+  else if (row && since > version)
+    edits.push({ op: "patch", key, row: cellsOf(row, mark.columns) }, { op: "clear", key });
   return table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
     if (["row_changed", "conflict", "row_not_found"].some((code) => hasCode(error, code))) return null;
     throw error;

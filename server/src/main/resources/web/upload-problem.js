@@ -1,6 +1,6 @@
 // Why an upload failed: the cause, the line, and a button for each option that may settle it.
 
-import { ApiError } from "./api.js";
+import { ApiError, OutcomeUnknown } from "./api.js";
 import { changesTable } from "./changes.js";
 import { badge, button, element, messageOf } from "./dom.js";
 import { lineOf } from "./files.js";
@@ -95,6 +95,11 @@ export async function uploadProblem(error, file, options, retryWith, ask) {
   if (error instanceof DOMException) {
     const message = "The file has changed or moved since you chose it. Choose it again.";
     return element("p", { className: "note bad", role: "alert" }, message);
+  }
+  if (error instanceof OutcomeUnknown) {
+    const text = `${messageOf(error.cause)} It may still commit. The table's history will tell.`;
+    const title = element("h2", {}, "It isn't known whether the upload was saved");
+    return element("div", { className: "note bad stack", role: "alert" }, title, element("p", {}, text));
   }
   if (error instanceof ApiError && error.problem.conflicts?.length) return conflictNote(error.problem);
   const { code, line } = error instanceof ApiError ? error.problem : { code: "", line: undefined };

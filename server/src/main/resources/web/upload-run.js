@@ -1,6 +1,6 @@
 // Takes one file through an upload: open it, send the file as its only part, commit, and follow it to its end.
 
-import { ApiError, authorization, failureOf, idempotencyKey, persist, read, write } from "./api.js";
+import { ApiError, authorization, failureOf, idempotencyKey, OutcomeUnknown, persist, read, write } from "./api.js";
 import { kindOf } from "./files.js";
 import { bytes, count, duration } from "./format.js";
 import { pause } from "./timing.js";
@@ -41,6 +41,7 @@ export async function runUpload(table, file, options, onProgress, signal, newest
   if (kind === "workbook")
     throw new Error("This is a workbook or a zip archive. Save the sheet as CSV, and upload that.");
   if (kind === "text" && !options.format && file.size > PROBED_ABOVE_BYTES) await probe(table, file, options, signal);
+  const fail = options.dry_run ? failHarmlessly : undefined;
   const { path, base } = await open(table, options);
   const headers = {
     ...authorization(),
@@ -50,16 +51,29 @@ export async function runUpload(table, file, options, onProgress, signal, newest
   };
   try {
     if (base > newestBase) throw new Overtaken(`The table has changed since version ${newestBase}.`);
-    await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal));
+    await persist(() => send(`${path}/parts/1`, headers, file, onProgress, signal)).catch(failHarmlessly);
     signal.throwIfAborted();
     // Once it is committed, an upload ends without the page, but a preview is of use to nobody else.
     if (!options.dry_run) dependents.delete(path);
-    await write("POST", `${path}/commit`, { query: { wait: false }, body: { parts: 1 } });
+    await write("POST", `${path}/commit`, { query: { wait: false }, body: { parts: 1 }, expects: "upload" }).catch(
+      fail,
+    );
   } catch (error) {
     abort(path).catch(() => {});
     throw error;
   }
-  return follow(path, onProgress, signal).finally(() => dependents.delete(path));
+  return follow(path, onProgress, signal)
+    .catch(fail)
+    .finally(() => dependents.delete(path));
+}
+
+/**
+ * For a step that can't change the table, whatever became of it.
+ * @param {unknown} error
+ * @returns {never}
+ */
+function failHarmlessly(error) {
+  throw error instanceof OutcomeUnknown ? error.cause : error;
 }
 
 /**
@@ -68,7 +82,9 @@ export async function runUpload(table, file, options, onProgress, signal, newest
  */
 async function open(table, options) {
   const headers = authorization();
-  const { upload, base } = await write("POST", `${table.path}/uploads`, { query: options });
+  const { upload, base } = await write("POST", `${table.path}/uploads`, { query: options, expects: "upload" }).catch(
+    failHarmlessly,
+  );
   const path = `${table.path}/uploads/${upload}`;
   dependents.set(path, headers);
   return { path, base };
@@ -76,7 +92,9 @@ async function open(table, options) {
 
 /** @param {string} path */
 function abort(path) {
-  return write("DELETE", path).finally(() => dependents.delete(path));
+  return write("DELETE", path, { expects: "state" })
+    .catch(failHarmlessly)
+    .finally(() => dependents.delete(path));
 }
 
 /**
@@ -133,6 +151,16 @@ async function send(path, headers, file, onProgress, signal) {
 }
 
 /**
+ * The upload may commit though a poll is refused.
+ * @param {string} path
+ */
+function poll(path) {
+  return persist(() => read(path, { expects: "state" })).catch((error) => {
+    throw error instanceof OutcomeUnknown ? error : new OutcomeUnknown(error);
+  });
+}
+
+/**
  * @param {string} path
  * @param {OnProgress} onProgress
  * @param {AbortSignal} signal
@@ -142,7 +170,7 @@ async function follow(path, onProgress, signal) {
     // An abort may come too late. Either way, the state says how the upload ended.
     if (signal.aborted) await abort(path).catch(() => {});
     /** @type {UploadStatus} */
-    const { state, progress, result, error } = await persist(() => read(path));
+    const { state, progress, result, error } = await poll(path);
     if (result) return result;
     if (state === "aborted") signal.throwIfAborted();
     if (error) throw new ApiError(409, error);

@@ -1,5 +1,6 @@
 // The Upload tab: choose a file, preview it, commit it, and see what became of the edits.
 
+import { OutcomeUnknown } from "./api.js";
 import { confirm, toast, toastError } from "./dialogs.js";
 import { button, element, fill, form } from "./dom.js";
 import { formatOf } from "./files.js";
@@ -331,7 +332,8 @@ class FileUpload {
         button("Try again", () => this.start()),
       ),
     );
-    if (!this.view.isConnected) toastError(`The upload to ${this.#table.name} failed. Its Upload tab says why.`);
+    const end = error instanceof OutcomeUnknown ? "may or may not be saved" : "failed";
+    if (!this.view.isConnected) toastError(`The upload to ${this.#table.name} ${end}. Its Upload tab says why.`);
   }
 }
 
