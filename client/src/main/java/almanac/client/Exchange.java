@@ -1,5 +1,6 @@
 package almanac.client;
 
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Carries one call to its outcome, on the caller's thread. A failed attempt is followed by one on another node. A silent
  * attempt stays open while the next is sent, and the first final answer wins: the idempotency key makes them one write.
  * Only so many calls are sent again at a time, or an outage would end with several attempts of every call to work off.
- * A lengthy call has one attempt at a time, which is given up only when its node stops answering probes.
+ * A lengthy call's attempt is given up only when its node stops answering probes. Behind a load balancer another node may
+ * be answering those, so a read that stays silent for very long gets a further attempt. A write has one at a time.
  */
 final class Exchange {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -37,6 +39,8 @@ final class Exchange {
     private final List<Attempt> open = new ArrayList<>();
     private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
     private long patienceNanos;
+    private long readPatienceNanos;
+    private long lastSentNanos;
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long nextAttemptNanos = System.nanoTime();
     private int copiesBehind;
@@ -50,6 +54,7 @@ final class Exchange {
         this.call = call;
         this.deadlineNanos = System.nanoTime() + options.deadline().toNanos();
         this.patienceNanos = options.patience().toNanos();
+        this.readPatienceNanos = HttpNode.STALLED_FACTOR * patienceNanos;
     }
 
     Response run() {
@@ -79,7 +84,7 @@ final class Exchange {
         } finally {
             Optional.ofNullable(turnOf).ifPresent(transport.editTurns()::end);
             endResending();
-            open.forEach(attempt -> attempt.reply().cancel(true));
+            open.forEach(Exchange::abandon);
             Optional.ofNullable(call.payload()).ifPresent(Payload::close);
         }
     }
@@ -118,7 +123,11 @@ final class Exchange {
     /** Does what is due, and returns how long to wait for an attempt to end. */
     private long advance(long now) {
         if (call.isLengthy() && !open.isEmpty()) {
-            watch(open.get(0));
+            List.copyOf(open).forEach(this::watch);
+            if (call.idempotencyKey() == null && !open.isEmpty() && now - lastSentNanos > readPatienceNanos) {
+                readPatienceNanos *= 2;
+                beginAttempt(now);
+            }
             return Math.min(patienceNanos, LONGEST_PAUSE_NANOS);
         }
         boolean owedAttempt = tried.size() < (call.isLengthy() ? LENGTHY_ATTEMPTS : 1);
@@ -143,12 +152,29 @@ final class Exchange {
             }
             patienceNanos *= 2;
         }
+        beginAttempt(now);
+    }
+
+    private void beginAttempt(long now) {
         HttpNode node = transport.choose(call, tried);
         Attempt attempt = new Attempt(node, now, transport.attempt(call, node));
         tried.add(node);
         open.add(attempt);
         attempt.reply().whenComplete((reply, failure) -> ended.add(attempt));
+        lastSentNanos = now;
         nextAttemptNanos = now + patienceNanos;
+    }
+
+    /** Its reply may have begun just now, as a stream that nobody will read. */
+    private static void abandon(Attempt attempt) {
+        attempt.reply().cancel(true);
+        attempt.reply().thenAccept(reply -> {
+            try {
+                reply.body().stream().close();
+            } catch (IOException ignored) {
+                // The connection is gone either way.
+            }
+        });
     }
 
     /** A call gives its turn up when its next attempt is due, so that calls which stay silent don't keep all turns. */
@@ -162,7 +188,7 @@ final class Exchange {
     private void watch(Attempt attempt) {
         if (attempt.node().hasFrozen(attempt.sentAtNanos(), patienceNanos)) {
             open.remove(attempt);
-            attempt.reply().cancel(true);
+            abandon(attempt);
             attempt.node().suspect();
             mayHaveLanded = true;
             retryAfter(Problem.noReply(attempt.node().url() + " stopped answering."), 0);

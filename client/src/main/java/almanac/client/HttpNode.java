@@ -15,8 +15,8 @@ final class HttpNode {
     /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
     private static final int FROZEN_FACTOR = 10;
 
-    /** A reply that has begun counts as broken off after this many times that patience, whatever probes say. */
-    private static final int STALLED_FACTOR = 60;
+    /** After this many times that patience, probes no longer vouch for a reply that has begun, or for a read. */
+    static final int STALLED_FACTOR = 60;
 
     private static final long EASING_NANOS = TimeUnit.SECONDS.toNanos(15);
 

@@ -2,8 +2,12 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.client.FakeHttpNode.Answer;
 import almanac.reference.KnownBug;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +31,19 @@ class SilenceTest extends FakeCluster {
     }
 
     @Test
+    void readWhoseReplyNeverBeginsIsRepeatedThoughProbesAreAnswered() {
+        AtomicInteger requests = new AtomicInteger();
+        ClientOptions hasty = ClientOptions.DEFAULT.withPatience(Duration.ofMillis(150));
+        try (FakeHttpNode balancer = new FakeHttpNode(
+                        request -> requests.incrementAndGet() == 1 ? Answer.STALL : Answer.ok("{'nodes': []}"));
+                Almanac client = Almanac.connect(List.of(balancer.url()), "secret", hasty)) {
+            assertThat(client.status().has("nodes")).isTrue();
+        }
+    }
+
+    @Test
     @KnownBug("clients-5")
-    void callWhoseReplyNeverBeginsMovesOnThoughProbesAreAnswered() {
+    void writeWhoseReplyNeverBeginsMovesOnThoughProbesAreAnswered() {
         assertThat(justHeardFrom.hasFrozen(dayAgoNanos, PATIENCE_NANOS)).isTrue();
     }
 }
