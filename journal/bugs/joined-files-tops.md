@@ -1,6 +1,6 @@
 # In joined files, half of a header or a `sep=` line became a row
 
-Names: conn2-4
+Names: conn2-4, try4-1
 State: fixed
 
 ## Who found it
@@ -17,7 +17,7 @@ The repeated header was scanned from its mark, so its quote opened no cell. A la
 
 ## Fix
 
-The header is scanned from behind the mark. A later `sep=` line is in doubt, since it could be a row, and exports quote such a key.
+The header is scanned from behind the mark. A later `sep=` line is in doubt, since it could be a row, and exports quote such a key. A second tester found that this missed capitals and padding, so both places now share one pattern.
 A title that has the table's width and comes again is still a row: nothing sets it apart.
 
 ## Cost

@@ -1,6 +1,6 @@
 # After a purge, `unchanged_since` missed a clear
 
-Names: core2-1
+Names: core2-1, try4-3
 State: fixed
 
 ## Who found it
@@ -21,7 +21,8 @@ Such a key counts as edited in the newest version whose cleared entries may be g
 
 ## Cost
 
-A condition that is older than a dropped clear also fails for keys that nobody edited.
+A condition that is older than a purge or a dropped clear also fails for keys that nobody edited. A tester reported that as try4-3. It stays, and the message names both causes: the
+snapshot has one mark for all that a purge may have dropped, and an upload's base is refused by the same mark.
 
 ## Test
 

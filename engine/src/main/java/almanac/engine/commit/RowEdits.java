@@ -195,7 +195,8 @@ final class RowEdits {
         if (!entered.outdated.isEmpty()) {
             String key = all.get(from + entered.outdated.getFirst()).key();
             throw ErrorCode.ROW_CHANGED
-                    .because("Row " + Problem.quote(key) + " was edited after the version in unchanged_since."
+                    .because("Row " + Problem.quote(key)
+                            + " was edited after the version in unchanged_since, or the history that would tell has been purged or has expired."
                             + " Look at it again, or leave out the edits at the positions in 'outdated'.")
                     .with("outdated", entered.outdated);
         }

@@ -37,15 +37,16 @@ public final class Scans {
         for (int index = KeyHash.partition(fromHash, bits); index < 1 << bits; index++) {
             MergeCursor at = node.layers().open(layers, hash, new Slice(bits, index), ObjectStore.Lane.PROMPT);
             while (advance.test(at)) {
+                if (Long.compareUnsigned(at.hash(), fromHash) < 0) {
+                    continue;
+                }
                 // Keys of one hash stay on one page, since the cursor can't tell them apart.
                 if ((items.size() >= limit || bytes > PAGE_BYTES) && at.hash() != lastHash) {
                     return new Page<>(items, cursor.apply(at.hash()));
                 }
-                if (Long.compareUnsigned(at.hash(), fromHash) >= 0) {
-                    items.add(item.apply(at));
-                    bytes += at.rowBytes();
-                    lastHash = at.hash();
-                }
+                items.add(item.apply(at));
+                bytes += at.rowBytes();
+                lastHash = at.hash();
             }
         }
         return new Page<>(items, null);

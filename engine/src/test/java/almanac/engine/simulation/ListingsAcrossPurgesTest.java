@@ -53,6 +53,24 @@ class ListingsAcrossPurgesTest {
     }
 
     @Test
+    void listingThatIsFarIntoTheEditedRowsGoesOn() {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(ROWS, VALUE));
+            List<Edit> puts = IntStream.range(0, 600)
+                    .mapToObj(row -> Edit.of(Edit.Op.PUT, "put" + row, Map.of("a", "1")))
+                    .toList();
+            scene.call(engine -> Scene.edit(engine, TABLE, new Caller("", "put"), puts));
+            scene.delete("k0");
+            Listing listing = new Listing(scene, 2).read(750);
+
+            purge(scene, "purge");
+
+            assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(scene.rows());
+        });
+    }
+
+    @Test
     void listingOfAnEarlierVersionEnds() {
         Scene.aged(scene -> {
             scene.auditor.stop();

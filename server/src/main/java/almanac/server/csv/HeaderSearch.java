@@ -16,9 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HeaderSearch {
     /** What Excel and Windows PowerShell write above a header. */
-    private static final Pattern PROLOGUE =
-            Pattern.compile("[,;\t| \r\n]*+(?:(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*|"
-                    + ReportLines.TYPE_LINE + ")(?=[\r\n]|$)");
+    private static final Pattern PROLOGUE = Pattern.compile(
+            "[,;\t| \r\n]*+(?:" + ReportLines.HINT_LINE + "|" + ReportLines.TYPE_LINE + ")(?=[\r\n]|$)");
 
     private static final int WINDOW_BYTES = RecordScanner.RECORD_TEXT_BYTES;
 

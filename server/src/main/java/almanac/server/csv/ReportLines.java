@@ -21,6 +21,9 @@ final class ReportLines {
     /** What Windows PowerShell writes above a header. */
     static final String TYPE_LINE = "#TYPE [\\w.+`]+";
 
+    /** What Excel takes above a header. Its group is the separator. */
+    static final String HINT_LINE = "(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*";
+
     private static final Pattern FOOTER = Pattern.compile("\\s*(\\(\\d+ (rows?|row\\(s\\))( affected)?\\)"
             + "|(\\d+|no) rows? (selected\\.?|in set \\(.*\\))|Completion time: \\d{4}-[^\\s\"]+|" + TYPE_LINE
             + ")\\s*");
@@ -28,10 +31,9 @@ final class ReportLines {
     private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
 
     private static final byte MARK_START = (byte) 0xef;
-    /** With the separator after it, this is the line that Excel takes above a header. */
-    private static final byte[] HINT = "sep=".getBytes(UTF_8);
-
-    private static final int HINT_START = (int) Words.get(Arrays.copyOf(HINT, Long.BYTES), 0);
+    private static final Pattern HINT = Pattern.compile(HINT_LINE);
+    private static final int HINT_START = (int) Words.get(Arrays.copyOf("sep=".getBytes(UTF_8), Long.BYTES), 0);
+    private static final int LOWER_CASE = 0x202020;
 
     private final byte[] header;
     private final byte[] underline;
@@ -101,7 +103,7 @@ final class ReportLines {
         boolean likeFooter =
                 cell.length > 6 && (last == ')' || last == '.' || last == 'd' || cell[0] == 'C' || cell[0] == '#');
         return startsWith(cell, 0, cell.length, MARK)
-                || Arrays.equals(cell, HINT)
+                || startsLikeHint(Words.get(Arrays.copyOf(cell, Long.BYTES), 0))
                 || isMarks(cell)
                 || (likeFooter && isFooter(Slice.of(cell)));
     }
@@ -142,7 +144,7 @@ final class ReportLines {
     /** Rules out most rows by their first eight bytes. */
     boolean mayStartAt(byte[] text, int at) {
         long start = Words.get(text, at);
-        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || (int) start == HINT_START;
+        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || startsLikeHint(start);
     }
 
     /** Whether the record at {@code at} is the header or its underline again. */
@@ -156,13 +158,24 @@ final class ReportLines {
 
     /** Whether the record at {@code at} is a shard's {@code sep=} line. Throws unless the client chose to skip such lines. */
     boolean skipsHintAt(byte[] text, int at, int end, byte separator, int line) {
-        byte[] hint = Arrays.copyOf(HINT, HINT.length + 1);
-        hint[HINT.length] = separator;
-        boolean found = !keeps && isLine(text, afterMark(text, at, end), end, hint);
+        int from = afterMark(text, at, end);
+        if (keeps || !startsLikeHint(Words.get(text, from))) {
+            return false;
+        }
+        int to = from;
+        while (to < end && !RecordCutter.isLineBreak(text[to])) {
+            to++;
+        }
+        boolean found =
+                HINT.matcher(new Slice(text, from, to).latin1()).matches() && text[from + "sep=".length()] == separator;
         if (found && !skipsHints) {
             throw new CsvFault(line, "the row names the separator, as in files that were joined." + CURE);
         }
         return found;
+    }
+
+    private static boolean startsLikeHint(long start) {
+        return ((int) start | LOWER_CASE) == HINT_START;
     }
 
     static int afterMark(byte[] text, int at, int end) {
