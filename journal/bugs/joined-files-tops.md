@@ -17,12 +17,12 @@ The repeated header was scanned from its mark, so its quote opened no cell. A la
 
 ## Fix
 
-The header is scanned from behind the mark. A later `sep=` line is in doubt, since it could be a row, and exports quote such a key. A second tester found that this missed capitals and padding, so both places now share one pattern.
+The header is scanned from behind the mark. In a file that began with a `sep=` line, a later one is in doubt, since it could be a row, and exports quote such a key. A second tester found that this missed capitals and padding, so both places now share one pattern.
 A title that has the table's width and comes again is still a row: nothing sets it apart.
 
 ## Cost
 
-A file with the unquoted row `sep=,` needs `report_lines=keep`.
+Such a file, or one that the command line sends in parts, with the unquoted row `sep=,` needs `report_lines=keep`.
 
 ## Test
 

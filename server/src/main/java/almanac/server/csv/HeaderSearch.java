@@ -29,6 +29,7 @@ public final class HeaderSearch {
     private final Encoder text = new Encoder();
     private String possible;
     private boolean separatorKnown;
+    private boolean hasHint;
     private boolean mayWait;
     private int nextAttemptBytes;
     private int rowsStart;
@@ -96,9 +97,11 @@ public final class HeaderSearch {
         long skipped = layout.skipLines() == null ? 0 : Math.min(layout.skipLines(), WINDOW_BYTES + 1);
         Matcher prologue =
                 PROLOGUE.matcher(file.text().first(OtherFormats.START_BYTES).latin1());
+        hasHint = false;
         if (prologue.lookingAt() && prologue.end() < OtherFormats.START_BYTES) {
+            hasHint = prologue.group(1) != null;
             skipped = Math.max(skipped, prologue.group().lines().count());
-            if (prologue.group(1) != null && dialect.delimiter() == null) {
+            if (hasHint && dialect.delimiter() == null) {
                 possible = prologue.group(1);
             }
         }
@@ -138,7 +141,7 @@ public final class HeaderSearch {
             sample.refuseQuotedRows();
         }
         List<String> names = ColumnNames.of(row, cells, dialect.mostColumns());
-        ReportLines report = new ReportLines(row, names, underline, layout.skipReportLines());
+        ReportLines report = new ReportLines(row, names, underline, hasHint, layout.skipReportLines());
         rowsStart = body.text().from();
         return new Header(names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample));
     }
@@ -151,7 +154,7 @@ public final class HeaderSearch {
         }
         TopRow row = new TopRow(CsvExport.line(names, separator), top.line(), 0, "", names.size());
         Sample sample = new Sample(row, row.cells(separator), below, separator);
-        ReportLines report = new ReportLines(row, names, "", layout.skipReportLines());
+        ReportLines report = new ReportLines(row, names, "", hasHint, layout.skipReportLines());
         rowsStart = top.text().from();
         return new Header(names, names.size(), separator, 0, top.line(), syntax, report, padding(sample));
     }

@@ -44,13 +44,17 @@ final class ReportLines {
     private final boolean likeExport;
 
     private final boolean skips;
+    /** The file began with a {@code sep=} line, so a shard of it may too. */
+    private final boolean hasHint;
+
     private final boolean skipsHints;
     private final boolean keeps;
     private final long headerStart;
     private final long headerMask;
 
     /** {@code underline} is empty if there is none. {@code skip} is the client's choice, if it made one. */
-    ReportLines(TopRow header, List<String> names, String underline, @Nullable Boolean skip) {
+    ReportLines(TopRow header, List<String> names, String underline, boolean hasHint, @Nullable Boolean skip) {
+        this.hasHint = hasHint;
         this.header = header.content().getBytes(UTF_8);
         headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
         this.underline = underline.getBytes(UTF_8);
@@ -159,7 +163,7 @@ final class ReportLines {
     /** Whether the record at {@code at} is a shard's {@code sep=} line. Throws unless the client chose to skip such lines. */
     boolean skipsHintAt(byte[] text, int at, int end, byte separator, int line) {
         int from = afterMark(text, at, end);
-        if (keeps || !startsLikeHint(Words.get(text, from))) {
+        if (keeps || !hasHint || !startsLikeHint(Words.get(text, from))) {
             return false;
         }
         int to = from;

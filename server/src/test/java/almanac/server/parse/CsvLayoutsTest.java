@@ -272,10 +272,10 @@ class CsvLayoutsTest {
         assertThat(refusal).hasMessageContainingAll("separator", "report_lines=skip");
         assertThat(refusal.problem().details()).containsEntry("line", 4L);
         assertReads(joined, "report_lines=skip", "k¦v/a¦1/b¦2");
-        assertReads("k;v;w\na;1;2\nSEP=;; \nk;v;w\n", "report_lines=skip", "k¦v¦w/a¦1¦2");
-        assertReads("k;v\nsep=;x\n", "", "k¦v/sep=¦x");
-        assertReads("k;v\nsep=;\n", "report_lines=keep", "k¦v/sep=¦");
-        assertReads("k;v\n\"sep=\";\n", "", "k¦v/sep=¦");
+        assertReads("sep=;\nk;v;w\na;1;2\nSEP=;; \nk;v;w\n", "report_lines=skip", "k¦v¦w/a¦1¦2");
+        assertReads("sep=;\nk;v\nsep=;x\n", "", "k¦v/sep=¦x");
+        assertReads("sep=;\nk;v\nsep=;\n", "report_lines=keep", "k¦v/sep=¦");
+        assertReads("sep=;\nk;v\n\"sep=\";\n", "", "k¦v/sep=¦");
     }
 
     @Test
