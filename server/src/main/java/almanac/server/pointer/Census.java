@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 record Census(Report self, List<Report> others, List<String> formerVoters) {
     private static final Comparator<Report> MOST_ADVANCED =
             Comparator.comparing(Report::position, Position.ORDER).thenComparing(Report::id, Comparator.reverseOrder());
+    private static final Comparator<Report> NEXT_FOUNDER =
+            Comparator.comparingLong(Report::turn).reversed().thenComparing(MOST_ADVANCED);
 
     Optional<Report> leader() {
         return all().filter(Report::leads).reduce((first, second) -> second.outranks(first) ? second : first);
@@ -47,15 +49,25 @@ record Census(Report self, List<Report> others, List<String> formerVoters) {
                 .max(MOST_ADVANCED);
     }
 
-    /** Whether all members wait (a majority, if forced), and this one has the most advanced log among them. */
+    /** Whether all members wait (a majority, if forced), one of them has a log, and it is this one's turn. */
     boolean selfShouldFound() {
         List<Report> alike = alike();
         return self.listed().contains(self.id())
                 && alike.size()
                         >= (isForced() ? majority(self.listed()) : self.listed().size())
                 && alike.stream().allMatch(member -> member.phase() == Phase.WAITING)
-                && self.position().isAfter(Position.NONE)
-                && alike.stream().allMatch(member -> MOST_ADVANCED.compare(self, member) >= 0);
+                && mostAdvanced().position().isAfter(Position.NONE)
+                && alike.stream().allMatch(member -> NEXT_FOUNDER.compare(self, member) >= 0);
+    }
+
+    /** The member whose log a cold start goes on from, whoever founds the group. */
+    Report mostAdvanced() {
+        return alike().stream().max(MOST_ADVANCED).orElse(self);
+    }
+
+    /** The turn that comes after everyone's. */
+    long lastTurn() {
+        return all().mapToLong(Report::turn).max().orElseThrow() + 1;
     }
 
     /**

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps this node in the Raft group, on one thread. A member never starts from its own disk, which may be old. It
  * {@linkplain #join joins} with an image that the others committed after it started or, when no quorum is left, waits
- * for all members, and the one with the most advanced log {@linkplain #found founds} a new group. A crash at any step
+ * for all members, and one {@linkplain #found founds} a new group on the most advanced log. A crash at any step
  * leads back to the start. Only a process that has lived on, and so knows what it promised, may {@linkplain #resume resume}. While it leads, it brings the group's voters into line with cluster.json.
  */
 final class Member implements AutoCloseable {
@@ -72,7 +72,10 @@ final class Member implements AutoCloseable {
     private volatile String note = "starting";
     private volatile boolean closed;
     /** What the disk holds, read once for each wait. */
-    private @Nullable Image own;
+    private volatile @Nullable Image own;
+
+    /** See {@link Report#turn}. It never falls while this member waits, so it takes no turn from a founder at work. */
+    private volatile long turn;
 
     /** Those of the last run, until this member joins anew or says that it waits. */
     private @Nullable Promises promises;
@@ -130,6 +133,11 @@ final class Member implements AutoCloseable {
         return new Roll(inFile);
     }
 
+    /** All that the disk holds, for a founder. Empty unless this member has read it to wait. Any thread. */
+    Optional<Image> waitingLog() {
+        return Optional.ofNullable(own);
+    }
+
     Report report() {
         State now = state;
         RaftRun run = now.run();
@@ -145,7 +153,8 @@ final class Member implements AutoCloseable {
                 run != null && run.leads(),
                 run != null && voters.contains(node.id()) && caughtUp && run.knowsLeader() && !run.isBehindLeadersLog(),
                 now.forced(),
-                now.invited());
+                now.invited(),
+                turn);
     }
 
     Map<String, Object> status() {
@@ -238,7 +247,7 @@ final class Member implements AutoCloseable {
         } else if (promises != null && census.barsColdStart()) {
             resume(promises);
         } else if (census.selfShouldFound()) {
-            found();
+            takeTurn();
         } else {
             guard.forgetObstacle();
             await();
@@ -288,15 +297,40 @@ final class Member implements AutoCloseable {
         }
     }
 
-    /** Entries that were never committed count too: their outcome was unknown, so they may still land. */
-    private void found() throws IOException {
-        boolean mayLoseSwaps = census.mayLoseSwaps();
-        Image first = guard.nextEra(Objects.requireNonNull(own), census.isForced(), mayLoseSwaps)
-                .orElse(null);
-        // Two equal polls prove a moment at which every member waited, so no earlier group can commit again.
-        if (first == null || !census.equals(poll())) {
+    /** A founder's disk may fail at any step, even once Ratis runs, so every try sends it to the back of the queue. */
+    private void takeTurn() throws IOException {
+        boolean tried = true;
+        try {
+            tried = found();
+        } finally {
+            if (tried) {
+                turn = census.lastTurn();
+            }
+        }
+        if (run() == null) {
             await();
-            return;
+        }
+    }
+
+    /**
+     * Entries that were never committed count too: their outcome was unknown, so they may still land. Returns false if no
+     * member could have begun a group now.
+     */
+    private boolean found() throws IOException {
+        boolean mayLoseSwaps = census.mayLoseSwaps();
+        Report source = census.mostAdvanced();
+        boolean isOwn = source.equals(census.self());
+        Image log = isOwn ? Objects.requireNonNull(own) : fetchLog(source);
+        Image first = guard.nextEra(log, census.isForced(), mayLoseSwaps).orElse(null);
+        if (first == null) {
+            return false;
+        }
+        if (!isOwn && !guard.mayInstall(first)) {
+            return true;
+        }
+        // Two equal polls prove a moment at which every member waited, so no earlier group can commit again.
+        if (!census.equals(poll())) {
+            return false;
         }
         begin(
                 new Admission(state.listed().stream().map(this::peer).toList(), first),
@@ -304,6 +338,15 @@ final class Member implements AutoCloseable {
                 census.tickets());
         note("cold start at revision " + first.map().revision()
                 + (mayLoseSwaps ? ", without the logs of some members" : ""));
+        return true;
+    }
+
+    private Image fetchLog(Report source) throws IOException {
+        Image log = Image.read(calls.download(known(source.id()), Wire.LOG).join());
+        if (!log.position().equals(source.position())) {
+            throw new IOException(source.id() + " no longer has the log that it reported");
+        }
+        return log;
     }
 
     private void tend(RaftRun run, Census previous) throws IOException {
@@ -367,6 +410,7 @@ final class Member implements AutoCloseable {
         }
         if (catchUpTarget != null && !catchUpTarget.isAfter(applied)) {
             caughtUp = true;
+            turn = 0;
         } else {
             catchUpTarget = leaders;
         }

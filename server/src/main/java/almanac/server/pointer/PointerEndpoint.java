@@ -98,6 +98,10 @@ final class PointerEndpoint implements AutoCloseable {
             response.end(Buffer.buffer(member.roll().toBytes()));
         } else if (path.equals(Wire.ONWARD)) {
             reply(response, onward.passOn(request, member.roll().members(), body));
+        } else if (path.equals(Wire.LOG)) {
+            member.waitingLog()
+                    .ifPresentOrElse(
+                            log -> sendImage(response, log::toBytes), () -> refuse(response, 503, "it is not waiting"));
         } else if (run == null) {
             refuse(response, 503, "it is not in the group yet");
         } else if (path.equals(Wire.SILENCE)) {

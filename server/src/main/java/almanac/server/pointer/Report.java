@@ -13,6 +13,7 @@ import java.util.List;
  * @param position what it has applied if it runs, and the end of its log if it waits
  * @param forced whether the operator has told it not to wait for absent members
  * @param invited if it founded its group, the tickets of those who may enter with no barrier
+ * @param turn its place in the queue of founders: 0, unless it has tried to found a group and not been ready since
  */
 record Report(
         String id,
@@ -25,8 +26,9 @@ record Report(
         boolean leads,
         boolean ready,
         boolean forced,
-        List<Long> invited) {
-    private static final int FORMAT_VERSION = 2;
+        List<Long> invited,
+        long turn) {
+    private static final int FORMAT_VERSION = 3;
 
     enum Phase {
         /** Reading its disk, fetching an image, starting or stopping. */
@@ -49,7 +51,8 @@ record Report(
                 in.flag(),
                 in.flag(),
                 in.flag(),
-                in.list(Decoder::number));
+                in.list(Decoder::number),
+                in.number());
     }
 
     byte[] toBytes() {
@@ -57,7 +60,7 @@ record Report(
         out.list(listed, (member, _) -> out.text(member));
         out.list(voters, (voter, _) -> out.text(voter)).text(phase.name()).number(ticket);
         position.write(out).number(term).flag(leads).flag(ready).flag(forced);
-        return out.list(invited, (invitee, _) -> out.number(invitee)).toBytes();
+        return out.list(invited, (invitee, _) -> out.number(invitee)).number(turn).toBytes();
     }
 
     boolean runs(long groupId) {

@@ -18,6 +18,7 @@ final class Wire {
     static final String CHANGES = "/changes";
     static final String RESYNC = "/resync";
     static final String IMAGE = "/image";
+    static final String LOG = "/log";
     static final String JOIN = "/join";
     static final String MEMBERS = "/members";
     static final String REPORT = "/report";

@@ -44,9 +44,13 @@ final class MemberProcesses implements AutoCloseable {
     /** Starts those that aren't running. */
     void startAll() throws IOException {
         for (int member = 0; member < group.cluster.nodes().size(); member++) {
-            if (!processes.containsKey(member)) {
-                processes.put(member, launch(group.node(member)));
-            }
+            start(member);
+        }
+    }
+
+    void start(int member) throws IOException {
+        if (!processes.containsKey(member)) {
+            processes.put(member, launch(group.node(member)));
         }
     }
 

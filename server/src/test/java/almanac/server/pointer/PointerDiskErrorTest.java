@@ -26,6 +26,52 @@ class PointerDiskErrorTest {
     }
 
     @Test
+    void coldStartGoesOnFromTheOnlyWholeLogThoughItsMemberCannotWrite() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                MemberProcesses members = new MemberProcesses(group, "-XX:TieredStopAtLevel=1")) {
+            group.put("early", "kept");
+            group.stopAll();
+            group.saveDisk(1);
+            group.startAll();
+            group.stop(2);
+            group.put("late", "kept");
+            group.stopAll();
+            group.rollBack(1);
+            group.wipe(2);
+
+            members.start(0);
+            members.limitFileBytes(0, "1");
+            members.startAll();
+            group.put("after", "kept");
+            assertThat(group.read()).containsOnlyKeys("early", "late", "after");
+
+            members.limitFileBytes(0, "unlimited");
+            members.awaitReady();
+        }
+    }
+
+    @Test
+    void coldStartEndsOnceAnyMajorityCanWriteAgain() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                MemberProcesses members = new MemberProcesses(group, "-XX:TieredStopAtLevel=1")) {
+            group.put("before", "kept");
+            group.stopAll();
+            for (int member = 0; member < 2; member++) {
+                members.start(member);
+                members.limitFileBytes(member, "1");
+            }
+            members.startAll();
+            await(
+                    "all have tried",
+                    () -> members.reports().stream().filter(report -> report.turn() > 0).count() == 3);
+
+            members.limitFileBytes(1, "unlimited");
+            group.put("after", "kept");
+            assertThat(group.read()).containsOnlyKeys("before", "after");
+        }
+    }
+
+    @Test
     void writesGoOnAfterTheOnlyElectableMemberFailsToSaveItsVote() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
             int leader = group.leader();
