@@ -51,12 +51,23 @@ public record NodeFolder(Path path) {
             throw new ClusterException(
                     "another process is running in %s (its id is in the file pid); stop it first".formatted(path));
         }
-        // Written over the old one, so that a node can start again on a disk that is full.
-        try (FileChannel pid = FileChannel.open(path.resolve("pid"), CREATE, WRITE)) {
-            pid.truncate(pid.write(UTF_8.encode(ProcessHandle.current().pid() + "\n")));
+        Path pid = path.resolve("pid");
+        try {
+            writePid(pid);
+        } catch (IOException _) {
+            // A write of part of a bad sector fails for ever, since it must first read the rest.
+            Files.deleteIfExists(pid);
+            writePid(pid);
         }
         lock.lock(PID_BYTE, 1, false);
         return lock;
+    }
+
+    /** Over the old one, so that a node can start again on a disk that is full. */
+    private static void writePid(Path file) throws IOException {
+        try (FileChannel pid = FileChannel.open(file, CREATE, WRITE)) {
+            pid.truncate(pid.write(UTF_8.encode(ProcessHandle.current().pid() + "\n")));
+        }
     }
 
     /** The id of the owning process. The owner itself must not ask: closing the file would free its locks. */
@@ -78,10 +89,10 @@ public record NodeFolder(Path path) {
         return path.resolve("node.log");
     }
 
-    /** Readies the log for a new process to append to, setting a large one aside. */
+    /** Readies the log for a new process to append to, setting aside one that is large, or whose end is on a bad sector. */
     Path prepareLog() throws IOException {
         createPrivate();
-        if (Files.exists(log()) && Files.size(log()) > LOG_LIMIT_BYTES) {
+        if (Files.exists(log()) && (Files.size(log()) > LOG_LIMIT_BYTES || !hasReadableTail())) {
             Files.move(log(), path.resolve("node.log.1"), StandardCopyOption.REPLACE_EXISTING);
         }
         return log();
@@ -99,6 +110,15 @@ public record NodeFolder(Path path) {
                             + ", and this one can't change that. Run: chmod o-rwx " + path);
                 }
             }
+        }
+    }
+
+    private boolean hasReadableTail() {
+        try {
+            logTail();
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

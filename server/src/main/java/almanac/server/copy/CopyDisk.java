@@ -30,11 +30,13 @@ final class CopyDisk {
 
     /** A file that is being written, perhaps over an old one. Closing it cuts off what is left of that. */
     static final class Draft implements ObjectStore.Sink, AutoCloseable {
+        private final Path path;
         private final Opening opening;
         private @Nullable FileChannel channel;
         private long end;
 
-        private Draft(Opening opening) {
+        private Draft(Path path, Opening opening) {
+            this.path = path;
             this.opening = opening;
         }
 
@@ -47,7 +49,13 @@ final class CopyDisk {
                 throw new UncheckedIOException(e);
             }
             end = position + piece.remaining();
-            Disk.into(channel).accept(position, piece);
+            try {
+                Disk.into(channel).accept(position, piece);
+            } catch (UncheckedIOException e) {
+                // A write of part of a bad sector fails for ever, so this file must not be used again.
+                var _ = path.toFile().delete();
+                throw e;
+            }
         }
 
         @Override
@@ -85,7 +93,7 @@ final class CopyDisk {
         if (!hasRoomFor(expectedBytes, kind)) {
             throw new FullException();
         }
-        return new Draft(() -> trash.reuse(path, expectedBytes)
+        return new Draft(path, () -> trash.reuse(path, expectedBytes)
                 ? FileChannel.open(path, StandardOpenOption.WRITE)
                 : FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
     }

@@ -86,19 +86,27 @@ public final class Witness {
                     .putLong(now.revision())
                     .putInt(checksum(now.revision(), identity))
                     .put(identity);
-            if (saved != null && saved.sharesEra(now) && Files.exists(file)) {
-                try (FileChannel channel = FileChannel.open(file, WRITE)) {
-                    channel.write(bytes.slice(0, HEAD_BYTES), 0);
-                    if (sync) {
-                        channel.force(false);
-                        synced = now;
-                    }
-                }
-            } else {
+            if (saved == null || !saved.sharesEra(now) || !overwrite(bytes.slice(0, HEAD_BYTES), sync)) {
                 replace(bytes.array());
+                synced = now;
+            } else if (sync) {
                 synced = now;
             }
             saved = now;
+        }
+    }
+
+    /** Fails if the file is gone, or lies on a bad sector, since a write of part of one must first read the rest. */
+    private boolean overwrite(ByteBuffer head, boolean sync) {
+        try (FileChannel channel = FileChannel.open(file, WRITE)) {
+            channel.write(head, 0);
+            if (sync) {
+                channel.force(false);
+            }
+            return true;
+        } catch (IOException e) {
+            LOG.debug("{} will be written anew", file, e);
+            return false;
         }
     }
 

@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +51,10 @@ final class LogFile {
 
     /** Bytes that are to be zeroed, and the record whose content they are, if that has a header. */
     private record Remains(int from, int to, Stored.@Nullable InLog record) {}
+
+    interface Reopening {
+        FileChannel open(Path file) throws IOException;
+    }
 
     private final Path path;
     private final FileChannel channel;
@@ -226,30 +232,58 @@ final class LogFile {
 
     /**
      * Zeroes the content of the records that were deleted before the last call, so that none stays on the disk for as long as
-     * its neighbours live. After a failure, the next call does it all again. One thread.
+     * its neighbours live. A failure is thrown once the rest is done, and the next call tries again. One thread.
      */
     void wipeDeleted() throws IOException {
+        wipeDeleted(file -> FileChannel.open(file, WRITE));
+    }
+
+    void wipeDeleted(Reopening reopening) throws IOException {
         List<Remains> due = unwiped.stream().limit(dueForWiping).toList();
+        Map<Remains, IOException> failures = new LinkedHashMap<>();
         if (!due.isEmpty()) {
             // Linux reports a failed write once for each open file, and the writer must get its own report.
-            try (FileChannel own = FileChannel.open(path, WRITE)) {
+            try (FileChannel own = reopening.open(path)) {
                 for (Remains remains : due) {
-                    if (remains.record() != null) {
-                        mark(own, remains.record());
+                    try {
+                        if (remains.record() != null) {
+                            mark(own, remains.record());
+                        }
+                    } catch (IOException e) {
+                        failures.put(remains, e);
                     }
                 }
                 // Or a power cut could leave a live record without its content.
                 own.force(false);
                 for (Remains remains : due) {
-                    for (int at = remains.from(); at < remains.to(); at += ZEROS.capacity()) {
-                        Disk.write(own, at, ZEROS.slice(0, Math.min(remains.to() - at, ZEROS.capacity())));
+                    if (!failures.containsKey(remains)) {
+                        zero(own, remains, e -> failures.put(remains, e));
                     }
                 }
                 own.force(false);
             }
             due.forEach(_ -> unwiped.remove());
+            unwiped.addAll(failures.keySet());
         }
         dueForWiping = unwiped.size();
+        if (!failures.isEmpty()) {
+            throw failures.values().iterator().next();
+        }
+    }
+
+    /** Parts of sectors are written by themselves: on a bad one that fails, and must not spare the rest. */
+    private static void zero(FileChannel channel, Remains remains, Consumer<IOException> onFailure) {
+        for (int at = remains.from(), end; at < remains.to(); at = end) {
+            int whole = (remains.to() - at) / SECTOR_BYTES * SECTOR_BYTES;
+            end = at % SECTOR_BYTES == 0 && whole > 0
+                    ? at + Math.min(whole, ZEROS.capacity())
+                    : Math.min(remains.to(), (at / SECTOR_BYTES + 1) * SECTOR_BYTES);
+            try {
+                Disk.write(channel, at, ZEROS.slice(0, end - at));
+            } catch (IOException e) {
+                onFailure.accept(e);
+            }
+        }
     }
 
     void countLive(long bytes) {

@@ -13,7 +13,7 @@ final class FailingChannel extends FileChannel {
     private final FileChannel file;
     boolean failsNextSync;
     boolean failsNextWrite;
-    /** The sector that starts here fails every read. */
+    /** The sector that starts here fails every read, and every write of only part of it. */
     long badSector = -4096;
 
     FailingChannel(FileChannel file) {
@@ -31,7 +31,8 @@ final class FailingChannel extends FileChannel {
 
     @Override
     public int write(ByteBuffer from, long position) throws IOException {
-        if (failsNextWrite) {
+        long covered = Math.min(position + from.remaining(), badSector + 4096) - Math.max(position, badSector);
+        if (failsNextWrite || (covered > 0 && covered < 4096)) {
             failsNextWrite = false;
             throw new IOException("Input/output error");
         }

@@ -40,6 +40,30 @@ class LogFailureTest {
     }
 
     @Test
+    void badSectorKeepsOnlyWhatIsInItFromBeingWiped() throws IOException {
+        List<Stored.InLog> records = new ArrayList<>();
+        while (log.size() < 3 * 4096) {
+            records.add(append("object" + records.size()));
+        }
+        append("kept");
+        for (Stored.InLog record : records) {
+            log.markDeleted(record);
+        }
+        log.wipeDeleted();
+
+        assertThatIOException().isThrownBy(() -> log.wipeDeleted(file -> {
+            FailingChannel own = new FailingChannel(FileChannel.open(file, WRITE));
+            own.badSector = 0;
+            return own;
+        }));
+        assertThat(Files.readString(path, ISO_8859_1).substring(4096 + 100)).doesNotContain("content-object");
+
+        log.wipeDeleted();
+        assertThat(Files.readString(path, ISO_8859_1)).doesNotContain("content-object").contains("content-kept");
+        assertThat(afterARestart()).containsExactly("kept");
+    }
+
+    @Test
     void writerLearnsOfAFailedSyncThoughTheWiperSyncsFirst() throws IOException {
         log.markDeleted(append("deleted"));
         log.wipeDeleted();
