@@ -32,6 +32,9 @@ import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.Purges;
 import almanac.engine.upload.UploadLog;
 import almanac.engine.upload.Uploads;
+import almanac.format.FileRef;
+import almanac.format.RowSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -79,7 +82,7 @@ public final class Engine {
                 node.sizes().inlineBytes(),
                 node.settings().cacheBytes());
         rowSets = new OpenRowSets(node.scheduler(), disk);
-        LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets);
+        LocalTables local = new LocalTables(node.scheduler(), openFiles, rowSets, this::reloadCopiesWith);
         budget = new Budget(node.scheduler(), node.id(), budgetBytes);
         Writes writes = new Writes(node);
         History history = new History(node);
@@ -110,6 +113,12 @@ public final class Engine {
                         new Uploads(node, log, history, parser),
                         new PartUploads(node, writes, log, parser, disk::isSound),
                         new Purges(node, log));
+    }
+
+    private void reloadCopiesWith(Set<FileRef> damaged, RowSet rows) {
+        if (copies != null) {
+            copies.reportDamage(damaged, rows);
+        }
     }
 
     /** Any thread. */

@@ -1,7 +1,10 @@
 package almanac.engine.port;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.task.Troubles;
+import almanac.format.CorruptFileException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /**
@@ -35,6 +38,20 @@ public interface Scheduler {
 
     /** Where work that nobody waits for reports its failures. Any thread. */
     Troubles troubles();
+
+    /**
+     * What {@link #await} throws for a future that failed. A mapped page that couldn't be read, which Java reports as an
+     * error, is damage like a bad checksum.
+     */
+    static RuntimeException failureOf(CompletionException wrapped) {
+        return switch (AlmanacException.unwrap(wrapped)) {
+            case RuntimeException failure -> failure;
+            case InternalError fault
+            when String.valueOf(fault.getMessage()).contains("unsafe memory access") ->
+                new CorruptFileException("a page of a mapped file can't be read");
+            default -> wrapped;
+        };
+    }
 
     default void sleep(long millis) {
         await(timer(millis));

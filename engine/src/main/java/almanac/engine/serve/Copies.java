@@ -20,7 +20,9 @@ import almanac.format.Address;
 import almanac.format.CorruptFileException;
 import almanac.format.FileRef;
 import almanac.format.IndexedRows;
+import almanac.format.RowSet;
 import almanac.format.TableView;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -195,6 +197,16 @@ public final class Copies {
     /** Says that a read of whatever this node has of a table met damage. */
     public void reportDamage(TableName name) {
         failedReads.add(name);
+    }
+
+    /** Says that other work of this node met damage somewhere in files that a copy may hold too. */
+    public void reportDamage(Set<FileRef> keyed, RowSet rows) {
+        for (Copy copy : copies.values()) {
+            if (!Collections.disjoint(keyed, copy.files.keySet())
+                    || (copy.rows != null && copy.rows.set().id() == rows.id())) {
+                failedReads.add(copy.name);
+            }
+        }
     }
 
     /** The version below which this node shouldn't answer, since it has given that one from another copy or a former one. */

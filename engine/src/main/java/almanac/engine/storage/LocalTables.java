@@ -20,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,12 @@ public final class LocalTables {
     private final Scheduler scheduler;
     private final OpenFiles files;
     private final OpenRowSets sets;
+    private final BiConsumer<Set<FileRef>, RowSet> onDamage;
 
-    public LocalTables(Scheduler scheduler, OpenFiles files, OpenRowSets sets) {
+    /** {@code onDamage} has the node's copies let go of those files, which are fetched again only once nobody holds them. */
+    public LocalTables(
+            Scheduler scheduler, OpenFiles files, OpenRowSets sets, BiConsumer<Set<FileRef>, RowSet> onDamage) {
+        this.onDamage = onDamage;
         this.scheduler = scheduler;
         this.files = files;
         this.sets = sets;
@@ -41,6 +47,7 @@ public final class LocalTables {
         private final Map<FileRef, CompletableFuture<KeyedFile>> held = new LinkedHashMap<>();
         private final RowSet set;
         private @Nullable TableView view;
+        private boolean isDamaged;
 
         private Local(RowSet set) {
             this.set = set;
@@ -61,8 +68,9 @@ public final class LocalTables {
 
         /** Lets go of the files at the close, so that the next use fetches them again. */
         public AlmanacException damaged() {
+            isDamaged = true;
             sets.forget(set);
-            return ErrorCode.UNAVAILABLE.because("A builder's own copy of the table's files is damaged. Try again.");
+            return ErrorCode.UNAVAILABLE.because("A node's own copy of the table's files is damaged. Try again.");
         }
 
         /** Keeps its row files on this node's disk for the next use. */
@@ -72,6 +80,9 @@ public final class LocalTables {
 
         @Override
         public void close() {
+            if (isDamaged) {
+                onDamage.accept(Set.copyOf(held.keySet()), set);
+            }
             held.keySet().forEach(files::release);
             held.clear();
             if (!set.isEmpty()) {

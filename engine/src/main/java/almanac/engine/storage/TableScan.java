@@ -2,6 +2,7 @@ package almanac.engine.storage;
 
 import almanac.engine.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.format.CorruptFileException;
 import almanac.format.Encoder;
 import almanac.format.FileRef;
 import almanac.format.KeyHash;
@@ -16,6 +17,7 @@ import almanac.format.Schema;
 import almanac.format.Slice;
 import almanac.format.Table;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -79,12 +81,26 @@ public final class TableScan implements AutoCloseable {
             rowFiles.remove();
             offset = RowFile.HEADER_BYTES;
         }
-        List<OpenLayer> open = over.view().layers();
-        return node.scheduler().compute(() -> {
-            Encoder shown = new Encoder(node.sizes().sliceBytes() * 9 / 8);
-            window.forEachFrame(file, records -> Overlay.addShown(open, hash, records, shown));
-            return work.apply(Records.of(shown));
+        LocalTables.Local local = over;
+        List<OpenLayer> open = local.view().layers();
+        return node.scheduler().spawn(() -> local.compute(() -> work.apply(shown(file, window, open))));
+    }
+
+    private Records shown(FileRef file, RowFileWindow window, List<OpenLayer> open) {
+        Encoder shown = new Encoder(node.sizes().sliceBytes() * 9 / 8);
+        // Damage in this node's own files is thrown outside the window, which would blame the store.
+        List<CorruptFileException> damage = new ArrayList<>();
+        window.forEachFrame(file, records -> {
+            try {
+                Overlay.addShown(open, hash, records, shown);
+            } catch (CorruptFileException e) {
+                damage.add(e);
+            }
         });
+        if (!damage.isEmpty()) {
+            throw damage.getFirst();
+        }
+        return Records.of(shown);
     }
 
     /** Goes over all the rows that are left, and hands over the results in order. */

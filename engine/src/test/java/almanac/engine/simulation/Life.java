@@ -78,7 +78,7 @@ final class Life implements Scheduler {
         try {
             return future.join();
         } catch (CompletionException e) {
-            throw AlmanacException.unwrap(e) instanceof RuntimeException cause ? cause : e;
+            throw Scheduler.failureOf(e);
         }
     }
 

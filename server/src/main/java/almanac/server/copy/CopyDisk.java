@@ -93,9 +93,11 @@ final class CopyDisk {
         if (!hasRoomFor(expectedBytes, kind)) {
             throw new FullException();
         }
-        return new Draft(path, () -> trash.reuse(path, expectedBytes)
-                ? FileChannel.open(path, StandardOpenOption.WRITE)
-                : FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+        return new Draft(
+                path,
+                () -> trash.reuse(path, expectedBytes)
+                        ? FileChannel.open(path, StandardOpenOption.WRITE)
+                        : FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
     }
 
     long usableBytes() {

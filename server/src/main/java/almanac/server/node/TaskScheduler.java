@@ -1,6 +1,5 @@
 package almanac.server.node;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Troubles;
 import java.security.SecureRandom;
@@ -69,7 +68,7 @@ public final class TaskScheduler implements Scheduler {
         try {
             return future.join();
         } catch (CompletionException e) {
-            throw AlmanacException.unwrap(e) instanceof RuntimeException failure ? failure : e;
+            throw Scheduler.failureOf(e);
         }
     }
 

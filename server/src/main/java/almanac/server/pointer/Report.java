@@ -60,7 +60,9 @@ record Report(
         out.list(listed, (member, _) -> out.text(member));
         out.list(voters, (voter, _) -> out.text(voter)).text(phase.name()).number(ticket);
         position.write(out).number(term).flag(leads).flag(ready).flag(forced);
-        return out.list(invited, (invitee, _) -> out.number(invitee)).number(turn).toBytes();
+        return out.list(invited, (invitee, _) -> out.number(invitee))
+                .number(turn)
+                .toBytes();
     }
 
     boolean runs(long groupId) {

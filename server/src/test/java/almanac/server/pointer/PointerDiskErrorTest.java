@@ -63,7 +63,10 @@ class PointerDiskErrorTest {
             members.startAll();
             await(
                     "all have tried",
-                    () -> members.reports().stream().filter(report -> report.turn() > 0).count() == 3);
+                    () -> members.reports().stream()
+                                    .filter(report -> report.turn() > 0)
+                                    .count()
+                            == 3);
 
             members.limitFileBytes(1, "unlimited");
             group.put("after", "kept");

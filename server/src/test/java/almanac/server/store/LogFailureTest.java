@@ -51,15 +51,18 @@ class LogFailureTest {
         }
         log.wipeDeleted();
 
-        assertThatIOException().isThrownBy(() -> log.wipeDeleted(file -> {
-            FailingChannel own = new FailingChannel(FileChannel.open(file, WRITE));
-            own.badSector = 0;
-            return own;
-        }));
+        assertThatIOException()
+                .isThrownBy(() -> log.wipeDeleted(file -> {
+                    FailingChannel own = new FailingChannel(FileChannel.open(file, WRITE));
+                    own.badSector = 0;
+                    return own;
+                }));
         assertThat(Files.readString(path, ISO_8859_1).substring(4096 + 100)).doesNotContain("content-object");
 
         log.wipeDeleted();
-        assertThat(Files.readString(path, ISO_8859_1)).doesNotContain("content-object").contains("content-kept");
+        assertThat(Files.readString(path, ISO_8859_1))
+                .doesNotContain("content-object")
+                .contains("content-kept");
         assertThat(afterARestart()).containsExactly("kept");
     }
 

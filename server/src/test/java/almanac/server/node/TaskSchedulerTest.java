@@ -1,0 +1,38 @@
+package almanac.server.node;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.format.CorruptFileException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TaskSchedulerTest {
+    @Test
+    void mappedPageThatCannotBeReadIsDamage(@TempDir Path folder) throws IOException {
+        TaskScheduler scheduler = new TaskScheduler(1);
+        try (FileChannel file = FileChannel.open(Files.write(folder.resolve("file"), new byte[8192]), READ, WRITE);
+                Arena arena = Arena.ofShared()) {
+            MemorySegment mapped = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
+            // The kernel sends the same signal as for a bad sector.
+            file.truncate(0);
+
+            assertThatThrownBy(scheduler.spawn(() -> scheduler.await(scheduler.compute(() -> {
+                        byte[] bytes = mapped.toArray(ValueLayout.JAVA_BYTE);
+                        // Compiled code gets the error only at its next call into the JVM.
+                        LockSupport.parkNanos(1);
+                        return bytes;
+                    })))::join)
+                    .hasCauseInstanceOf(CorruptFileException.class);
+        }
+    }
+}
