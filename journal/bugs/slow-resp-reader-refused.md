@@ -1,6 +1,6 @@
 # A slow reader of a deep pipeline was refused
 
-Names: try3-2
+Names: try3-2, try4-4
 State: fixed
 
 ## Who found it
@@ -17,11 +17,12 @@ The kernel reports room only once a good part of its buffer is free, so for seco
 
 ## Fix
 
-At the limit, or at its tenant's share, the connection stops reading. It refuses only after 25 s without room to write, shortly before it would end the connection anyway.
+At the limit, or at its tenant's share, the connection stops reading. It refuses only at the moment when it would end the connection anyway, after 30 to 60 s without room to write.
+A first fix refused after 25 s, and a second tester showed that this still cut off a reader of 50 kB a second.
 
 ## Cost
 
-A pipeline past the limit, whose replies aren't read, gets its error after 25 s instead of 1.
+A pipeline past the limit, whose replies aren't read, gets its error after 30 to 60 s instead of 1.
 
 ## Test
 

@@ -8,20 +8,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether a connection reads on although its replies aren't being read. A client that writes all of a pipeline first
  * is blocked in its write, and each side would wait for the other. A slow reader looks the same for seconds at a time, so
- * once there is no more room, the client is held back for a while before it is refused.
+ * once there is no more room, the client is only held back.
  */
 final class ReadAhead {
     private static final long START_SECONDS = 1;
-
-    /** Less than it takes to end a connection that reads nothing. */
-    private static final long PATIENCE_SECONDS = 25;
 
     private final EventLoop loop;
     private final Runnable onChange;
 
     private @Nullable ScheduledFuture<?> timer;
     private boolean started;
-    private boolean overdue;
     private boolean full;
 
     ReadAhead(EventLoop loop, Runnable onChange) {
@@ -37,7 +33,6 @@ final class ReadAhead {
 
     void clientHasRead() {
         started = false;
-        overdue = false;
         if (timer != null) {
             timer.cancel(false);
             timer = null;
@@ -57,18 +52,8 @@ final class ReadAhead {
         return started && !full;
     }
 
-    boolean mustRefuse() {
-        return full && overdue;
-    }
-
     private void start() {
         started = true;
-        timer = loop.schedule(() -> endPatience(), PATIENCE_SECONDS - START_SECONDS, TimeUnit.SECONDS);
-        onChange.run();
-    }
-
-    private void endPatience() {
-        overdue = true;
         onChange.run();
     }
 }

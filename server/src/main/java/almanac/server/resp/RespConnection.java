@@ -403,19 +403,26 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         if (channel.isActive() && !channel.isWritable() && session.hasToken()) {
             readAhead.clientIsBehind();
         }
-        long mostBytes = Math.min(session.budget().bytes() / PART_OF_BUDGET, MOST_AHEAD_BYTES);
-        boolean tooDeep = parser.unreadBytes() > mostBytes;
-        if (readAhead.readsOn() && tooDeep) {
+        if (readAhead.readsOn() && parser.unreadBytes() > mostAheadBytes()) {
             readAhead.setFull(true);
         } else if (drained || parser.unreadBytes() <= AHEAD_BYTES) {
             readAhead.setFull(false);
         }
-        if (readAhead.mustRefuse() && !ending) {
-            refuseRest(
-                    tooDeep
-                            ? ErrorCode.TOO_LARGE.because("This node holds at most " + (mostBytes >> 20)
-                                    + " MiB of a pipeline whose replies aren't read. Send fewer commands at a time.")
-                            : session.budget().refusal());
+    }
+
+    private long mostAheadBytes() {
+        return Math.min(session.budget().bytes() / PART_OF_BUDGET, MOST_AHEAD_BYTES);
+    }
+
+    /** A client that is held back may be blocked in its write, so it is told why, and gets the time to read that. */
+    private void endUnread() {
+        if (!readAhead.isFull() || ending) {
+            drop();
+        } else if (parser.unreadBytes() > mostAheadBytes()) {
+            refuseRest(ErrorCode.TOO_LARGE.because("This node holds at most " + (mostAheadBytes() >> 20)
+                    + " MiB of a pipeline whose replies aren't read. Send fewer commands at a time."));
+        } else {
+            refuseRest(session.budget().refusal());
         }
     }
 
@@ -474,7 +481,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private void checkStall() {
         if (stuck && !channel.isWritable()) {
-            drop();
+            endUnread();
         }
         stuck = !channel.isWritable();
         boolean owesBytes = !session.hasToken() || (parser.isMidCommand() && isKeepingUp());
