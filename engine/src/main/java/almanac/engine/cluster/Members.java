@@ -182,6 +182,9 @@ public final class Members {
         if (role == Role.COMMIT && isAnyCommitterFitForAll()) {
             nodes.sort(fitFirst(workHash));
         }
+        if (role == Role.COMMIT) {
+            nodes.sort(Comparator.comparing(node -> percentage(node) == CUT_OFF));
+        }
         nodes.sort(Comparator.comparing(isDraining::test));
         nodes.sort(Comparator.comparing(this::isLeaving));
         if (role == Role.BUILD) {
@@ -348,7 +351,7 @@ public final class Members {
         } else {
             down.add(node);
         }
-        if (percentage == 0 || (stillCutOff && with(Role.COMMIT).contains(node) && isAnyCommitterFitForAll())) {
+        if (percentage == 0 || (stillCutOff && with(Role.COMMIT).contains(node) && isAnyFitForSome(Role.COMMIT))) {
             giveUpCallsTo(node);
         }
         if (reply.isPresent()) {
@@ -371,11 +374,8 @@ public final class Members {
     }
 
     private void noteWhetherCutOff(String node) {
-        List<String> builders = with(Role.BUILD);
         long nowMillis = scheduler.monotonicMillis();
-        if (percentage(node) != CUT_OFF
-                || !builders.contains(node)
-                || builders.stream().noneMatch(other -> percentage(other) > CUT_OFF)) {
+        if (percentage(node) != CUT_OFF || !with(Role.BUILD).contains(node) || !isAnyFitForSome(Role.BUILD)) {
             cutOffSinceMillis.remove(node);
             cutOffBuilders.remove(node);
         } else if (nowMillis - cutOffSinceMillis.computeIfAbsent(node, _ -> nowMillis) >= BUILDER_CUT_OFF_MILLIS
@@ -386,6 +386,10 @@ public final class Members {
 
     private int percentage(String node) {
         return percentages.getOrDefault(node, ALL);
+    }
+
+    private boolean isAnyFitForSome(Role role) {
+        return with(role).stream().anyMatch(node -> percentage(node) > CUT_OFF);
     }
 
     private boolean isAnyCommitterFitForAll() {

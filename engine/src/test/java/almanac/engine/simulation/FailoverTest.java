@@ -29,10 +29,32 @@ class FailoverTest {
 
     @Test
     void editGetsRoundACommitterThatCannotReachTheStore() {
+        assertEditGoesOn(FailoverTest::cutOffFromTheStore);
+    }
+
+    @Test
+    void committerThatHasJustRestartedTakesOverFromOneThatIsCutOff() {
         assertEditGoesOn((scene, committer) -> {
-            scene.network.holdRequests(message ->
-                    message.from().equals(committer.id) && message.to().equals(Network.STORE));
-            scene.outside.after(700_000, () -> scene.cluster.objects.outOfReachOf.add(committer.life));
+            for (Machine other : scene.cluster.with(Role.COMMIT)) {
+                if (!other.equals(committer)) {
+                    other.crash();
+                    other.start();
+                }
+            }
+            scene.outside.sleep(2000);
+            cutOffFromTheStore(scene, committer);
+        });
+    }
+
+    @Test
+    void committerThatIsCutOffKeepsNoTable() {
+        Scene.small(scene -> {
+            scene.outside.sleep(SETTLED_MILLIS);
+            Machine committer = scene.committer();
+            cutOffFromTheStore(scene, committer);
+            scene.outside.sleep(3000);
+
+            assertThat(tablesOf(scene, committer)).isZero();
         });
     }
 
@@ -100,6 +122,12 @@ class FailoverTest {
             assertThat(scene.outside.awaitDone(scene.start(ask), 2000)).isTrue();
             assertThat(ask.commits).hasSize(1);
         });
+    }
+
+    private static void cutOffFromTheStore(Scene scene, Machine committer) {
+        scene.network.holdRequests(
+                message -> message.from().equals(committer.id) && message.to().equals(Network.STORE));
+        scene.outside.after(700_000, () -> scene.cluster.objects.outOfReachOf.add(committer.life));
     }
 
     private static long tablesOf(Scene scene, Machine committer) {
