@@ -18,6 +18,19 @@ class WarehouseFilesTest {
     }
 
     @Test
+    void longSpellingsOfASuffixCompressToo() throws Exception {
+        almanac.write("spelled.csv", "k,v\na,1\n");
+        almanac.ok("upload acme/spelled spelled.csv");
+        almanac.ok("export acme/spelled -o spelled.zstd");
+        almanac.ok("export acme/spelled -o spelled.csv.gzip");
+
+        assertThat(Files.readAllBytes(almanac.home().resolve("spelled.zstd"))).startsWith(0x28, 0xb5, 0x2f, 0xfd);
+        assertThat(Files.readAllBytes(almanac.home().resolve("spelled.csv.gzip"))).startsWith(0x1f, 0x8b);
+        almanac.ok("upload acme/spelled spelled.zstd");
+        almanac.ok("upload acme/spelled spelled.csv.gzip");
+    }
+
+    @Test
     void exportsInAFolderComeBackAsOneUploadThatNamesAFlawedFile() throws Exception {
         Files.createDirectory(almanac.home().resolve("dump"));
         almanac.write("ports.jsonl", "{\"name\":\"https\",\"port\":443,\"proto\":\"TCP\"}\n");

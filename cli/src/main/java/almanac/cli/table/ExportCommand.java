@@ -105,7 +105,7 @@ public final class ExportCommand extends TableCommand {
     }
 
     private Export open(Table table) {
-        String name = fileName().replaceFirst("\\.(gz|zst)$", "");
+        String name = fileName().replaceFirst("\\.(gz|gzip|zst|zstd)$", "");
         FileFormat named = name.endsWith(".parquet")
                 ? FileFormat.PARQUET
                 : name.matches("(?s).*\\.(jsonl|ndjson|json)") ? FileFormat.JSONL : FileFormat.CSV;
@@ -123,7 +123,7 @@ public final class ExportCommand extends TableCommand {
     /** Compresses as the file's name says. The stream is ended only if the export was whole. */
     private long write(Export export, OutputStream file) throws IOException {
         long bytes;
-        if (fileName().endsWith(".gz")) {
+        if (fileName().endsWith(".gz") || fileName().endsWith(".gzip")) {
             GZIPOutputStream zipped = new GZIPOutputStream(file, 1 << 16) {
                 {
                     def.setLevel(Deflater.BEST_SPEED);
@@ -131,7 +131,7 @@ public final class ExportCommand extends TableCommand {
             };
             bytes = copy(export, zipped, quiet);
             zipped.finish();
-        } else if (fileName().endsWith(".zst")) {
+        } else if (fileName().endsWith(".zst") || fileName().endsWith(".zstd")) {
             ZstdOutputStream zipped =
                     new ZstdOutputStream(file).setChecksum(true).setCloseFrameOnFlush(true);
             bytes = copy(export, zipped, quiet);

@@ -100,7 +100,7 @@ final class Source implements AutoCloseable {
 
     /** What is known without reading, which may wait for a pipe. */
     FileFormat namedFormat() {
-        String plainName = name.toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|zst|zstd)$", "");
+        String plainName = name.toLowerCase(Locale.ROOT).replaceFirst("\\.(gz|gzip|zst|zstd)$", "");
         if (givenFormat != null) {
             return givenFormat;
         }

@@ -133,6 +133,14 @@ class EditsTest extends ApiContract {
     }
 
     @Test
+    void etagThatAProxyWeakenedGuardsAsWell() {
+        String row = table + "/rows/a";
+        String weak = "W/" + http.get(row).header("ETag");
+        http.with("If-Match", weak).patch(row, "{'price':5}").ok();
+        http.with("If-Match", weak).patch(row, "{'price':6}").fails(412, "row_changed");
+    }
+
+    @Test
     void conditionGuardsAnEdit() {
         String row = table + "/rows/a";
         String etag = http.get(row).header("ETag");
