@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -111,7 +112,7 @@ public final class CopyFolder implements MappedFiles {
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
-        this.spillFile = new SpillFile(folder, disk);
+        this.spillFile = new SpillFile(folder, disk, Duration.ofMinutes(5));
 
         this.mappings = new Mappings(disk, upkeep);
         this.offers = new Offers(mappings, packed);

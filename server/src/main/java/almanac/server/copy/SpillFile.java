@@ -15,13 +15,15 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,16 +42,21 @@ final class SpillFile {
 
     private final Path path;
     private final CopyDisk disk;
-    private final Executor thread = Executors.newSingleThreadExecutor(
+    private final long collectEveryMillis;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("copy-spill").factory());
     private final Map<Long, Deque<Slot>> freeBySize = new HashMap<>();
 
     /** What is left of the last mapping. It takes no room on the disk until it is written. */
     private @Nullable Slot rest;
 
-    SpillFile(Path folder, CopyDisk disk) {
+    private long slotsInUse;
+
+    /** @param collectEvery how long a slot that nothing can read may wait for the collector */
+    SpillFile(Path folder, CopyDisk disk, Duration collectEvery) {
         this.path = folder.resolve("spill");
         this.disk = disk;
+        this.collectEveryMillis = collectEvery.toMillis();
     }
 
     CompletableFuture<MemorySegment> add(byte[] bytes) {
@@ -70,6 +77,7 @@ final class SpillFile {
         MemorySegment held = slot.bytes()
                 .asSlice(0, bytes.length)
                 .reinterpret(Arena.ofAuto(), _ -> thread.execute(() -> free(slot)));
+        slotsInUse++;
         write(slot, bytes);
         return held;
     }
@@ -93,6 +101,8 @@ final class SpillFile {
                     FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE, DELETE_ON_CLOSE),
                     0,
                     MemorySegment.NULL);
+            var _ = thread.scheduleWithFixedDelay(
+                    this::collect, collectEveryMillis, collectEveryMillis, TimeUnit.MILLISECONDS);
         }
         FileChannel file = rest.file();
         long position = rest.position() + rest.bytes().byteSize();
@@ -101,7 +111,15 @@ final class SpillFile {
         return new Slot(file, position, region);
     }
 
+    /** A quiet node may never collect its old objects by itself, and purged rows must leave the disk all the same. */
+    private void collect() {
+        if (slotsInUse > 0) {
+            Thread.ofPlatform().daemon().name("copy-spill-collect").start(System::gc);
+        }
+    }
+
     private void free(Slot slot) {
+        slotsInUse--;
         freeOf(slot.bytes().byteSize()).addFirst(slot);
         try {
             write(slot, new byte[Math.toIntExact(slot.bytes().byteSize())]);

@@ -28,6 +28,8 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import almanac.server.store.StoreCluster;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
@@ -162,6 +164,22 @@ class CopyFolderTest {
         assertThat(folder).isEmptyDirectory();
         assertThatThrownBy(copies(NOBODY, Long.MAX_VALUE / 2).spill(CONTENT)::join)
                 .matches(MappedFiles::isFull);
+    }
+
+    @Test
+    void spilledFileIsErasedThoughNothingElseCallsTheCollector() throws IOException {
+        SpillFile file = new SpillFile(folder, new CopyDisk(folder, 0, new Trash(folder, 0)), Duration.ofMillis(50));
+        MemorySegment slot = slotOfAFileThatGrewOldAndWasLetGo(file);
+
+        StoreCluster.await("it is zeroed", () -> slot.get(ValueLayout.JAVA_BYTE, 0) == 0);
+    }
+
+    @SuppressWarnings("restricted") // The mapping is never closed.
+    private static MemorySegment slotOfAFileThatGrewOldAndWasLetGo(SpillFile file) {
+        MemorySegment held = file.add(new byte[] {7}).join();
+        System.gc();
+        assertThat(held.get(ValueLayout.JAVA_BYTE, 0)).isEqualTo((byte) 7);
+        return MemorySegment.ofAddress(held.address()).reinterpret(1);
     }
 
     private CopyFolder restarted() throws IOException {
