@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 /** Whole reads and writes, and durable folders. */
 public final class Disk {
     private static final long LEAST_FREE_BYTES = 1 << 20;
-    private static final int READ_ATTEMPTS = 3;
+    static final int READ_ATTEMPTS = 3;
 
     private Disk() {}
 

@@ -268,7 +268,7 @@ final class LaneServer implements AutoCloseable {
             case YES -> 200;
             case NO -> ready ? ErrorCode.NOT_FOUND.status() : Wire.UNSURE_STATUS;
             case CORRUPT -> Wire.CORRUPT_STATUS;
-            case UNSURE, OUTSIDE -> Wire.UNSURE_STATUS;
+            case UNSURE, OUTSIDE, UNREADABLE -> Wire.UNSURE_STATUS;
         };
         reply(request, status, Wire.wrap(answer.bytes()));
     }

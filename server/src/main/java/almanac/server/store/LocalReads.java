@@ -3,9 +3,11 @@ package almanac.server.store;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.CorruptFileException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +23,9 @@ final class LocalReads {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReads.class);
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
+    /** Others give data up when told that it is corrupt, so a disk's error must outlast this many rounds to count as that. */
+    private static final int ROUNDS_OF_DOUBT = 60;
+
     private static final ThreadLocal<ByteBuffer> SCRATCH =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(16 * Seal.BLOCK_BYTES));
 
@@ -31,6 +36,9 @@ final class LocalReads {
     private final Catalog catalog;
     private final UnpackedReads unpacked;
     private final Map<String, Stored> corrupt = new ConcurrentHashMap<>();
+    /** Those of the corrupt ones for which the disk gave errors, and for how many rounds that has gone on. */
+    private final Map<Stored, Long> unreadable = new ConcurrentHashMap<>();
+
     private final AtomicLong corruptFound = new AtomicLong();
 
     LocalReads(Catalog catalog) {
@@ -84,6 +92,20 @@ final class LocalReads {
         });
     }
 
+    /** One round of finding out whether the disk's errors pass. After the rounds of doubt it looks less often. */
+    void rereadUnreadable() {
+        unreadable.forEach((stored, rounds) -> {
+            if (catalog.isCurrent(stored) && (rounds < ROUNDS_OF_DOUBT || rounds % ROUNDS_OF_DOUBT == 0)) {
+                verify(stored.seal().name(), _ -> {});
+            }
+            if (catalog.isCurrent(stored) && isCorrupt(stored)) {
+                unreadable.replace(stored, rounds, rounds + 1);
+            } else {
+                unreadable.remove(stored);
+            }
+        });
+    }
+
     /** The objects that failed a read, and have been neither replaced nor deleted since. */
     List<Stored> corrupt() {
         corrupt.values().removeIf(stored -> !catalog.isCurrent(stored));
@@ -114,16 +136,36 @@ final class LocalReads {
     private Wire.Answer read(String name, Reading reading) {
         for (Stored stored = catalog.find(name); stored != null; stored = catalog.find(name)) {
             try {
-                return read(stored, reading);
+                return readPatiently(stored, reading);
             } catch (IOException | CorruptFileException e) {
                 // Otherwise it was moved or deleted under the read.
                 if (catalog.isCurrent(stored)) {
                     report(stored, e);
-                    return new Wire.Answer(Wire.Found.CORRUPT, NOTHING);
+                    boolean inDoubt = mayPass(e) && unreadable.computeIfAbsent(stored, _ -> 0L) < ROUNDS_OF_DOUBT;
+                    return new Wire.Answer(inDoubt ? Wire.Found.UNREADABLE : Wire.Found.CORRUPT, NOTHING);
                 }
             }
         }
         return new Wire.Answer(Wire.Found.NO, NOTHING);
+    }
+
+    private static Wire.Answer readPatiently(Stored stored, Reading reading) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read(stored, reading);
+            } catch (IOException e) {
+                if (attempt == Disk.READ_ATTEMPTS || !mayPass(e)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** A bad checksum, or a file that is gone or cut short, is the disk's answer. Any other error is the lack of one. */
+    private static boolean mayPass(Exception failure) {
+        return !(failure instanceof CorruptFileException
+                || failure instanceof EOFException
+                || failure instanceof NoSuchFileException);
     }
 
     private static Wire.Answer read(Stored stored, Reading reading) throws IOException {

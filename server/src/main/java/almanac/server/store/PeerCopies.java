@@ -30,8 +30,8 @@ final class PeerCopies {
     }
 
     /**
-     * Returns false if an object is already on its way here, so that the caller must look again. An object that the
-     * peer has lost or deleted meanwhile is passed over.
+     * Returns false if an object is already on its way here, or the peer can't read it just now, so that the caller must
+     * look again. An object that the peer has lost or deleted meanwhile is passed over.
      */
     boolean copy(Replica peer, List<Seal> offered, Purpose purpose) throws IOException {
         boolean settled = true;
@@ -54,11 +54,11 @@ final class PeerCopies {
                 batch.add(seal);
                 batchBytes += seal.sealedBytes();
                 if (batchBytes > Stored.MAX_SMALL_BYTES) {
-                    copyBatch(peer, batch, purpose);
+                    settled &= copyBatch(peer, batch, purpose);
                     batchBytes = 0;
                 }
             }
-            copyBatch(peer, batch, purpose);
+            settled &= copyBatch(peer, batch, purpose);
         } finally {
             release(batch);
         }
@@ -74,7 +74,7 @@ final class PeerCopies {
         }
     }
 
-    private void copyBatch(Replica peer, List<Seal> batch, Purpose purpose) throws IOException {
+    private boolean copyBatch(Replica peer, List<Seal> batch, Purpose purpose) throws IOException {
         List<Seal> small = new ArrayList<>();
         for (Seal seal : batch) {
             if (seal.length() <= Stored.MAX_SMALL_BYTES) {
@@ -83,13 +83,12 @@ final class PeerCopies {
                 copyLarge(peer, seal, purpose);
             }
         }
-        if (!small.isEmpty()) {
-            copySmall(peer, small, purpose);
-        }
+        boolean settled = small.isEmpty() || copySmall(peer, small, purpose);
         release(batch);
+        return settled;
     }
 
-    private void copySmall(Replica peer, List<Seal> seals, Purpose purpose) {
+    private boolean copySmall(Replica peer, List<Seal> seals, Purpose purpose) {
         List<Wire.Range> ranges = seals.stream()
                 .map(seal -> new Wire.Range(seal.name(), Wire.Range.SEALED, 0))
                 .toList();
@@ -104,6 +103,7 @@ final class PeerCopies {
             }
         }
         saves.forEach(CompletableFuture::join);
+        return answers.stream().noneMatch(answer -> answer.found() == Wire.Found.UNREADABLE);
     }
 
     private void copyLarge(Replica peer, Seal seal, Purpose purpose) throws IOException {

@@ -233,7 +233,7 @@ final class RangeReads {
                 get.result.complete(bytes);
             }
             case OUTSIDE -> fail(get, ObjectRules.outside(range.name(), range.offset(), range.length()));
-            case NO, UNSURE, CORRUPT -> get.search.record(replica, answer.found());
+            case NO, UNSURE, CORRUPT, UNREADABLE -> get.search.record(replica, answer.found());
         }
     }
 

@@ -198,6 +198,7 @@ public final class StoreService implements AutoCloseable {
             repeat("store-follow-" + follower.peerId(), pause, follower::catchUp);
         }
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
+        repeat("store-reread", () -> repairMillis, reads::rereadUnreadable);
         repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);
         repeat("store-compact", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::compactLogs);
         repeat("store-strays", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::dropStrays);

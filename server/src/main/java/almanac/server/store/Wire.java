@@ -39,7 +39,9 @@ final class Wire {
         NO,
         UNSURE,
         CORRUPT,
-        OUTSIDE
+        OUTSIDE,
+        /** The node has it, and its disk gives errors that may yet pass. */
+        UNREADABLE
     }
 
     record Range(String name, int offset, int length) {

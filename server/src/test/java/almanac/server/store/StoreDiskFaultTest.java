@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import static java.util.Objects.requireNonNull;
 import static almanac.engine.port.ObjectStore.Lane.BULK;
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.ObjectStoreContract.contentOf;
@@ -22,6 +23,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import almanac.engine.storage.Damage;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,6 +91,45 @@ class StoreDiskFaultTest extends StoreScenario {
             assertFails(cluster.client().get(name, length - 1, 1, PROMPT), ErrorCode.UNAVAILABLE);
         }
         assertThat(cluster.status(0, "corrupt_objects_found")).isEqualTo(saved.size());
+    }
+
+    @Test
+    void readErrorsThatPassAreNoLoss() throws IOException {
+        start(1, Map.of("store_repair_millis", "60000"));
+        put("large", LARGE, BULK);
+        Path file = failReadsOfTheLargeFile(0);
+
+        assertFails(cluster.client().get("large", 0, 1, PROMPT), ErrorCode.UNAVAILABLE);
+        assertThat(readsAsLost("large")).isFalse();
+
+        Files.move(folder.resolve("aside"), file, StandardCopyOption.REPLACE_EXISTING);
+        assertContents();
+    }
+
+    @Test
+    void readErrorsThatLastAreALossUntilTheyEnd() throws IOException {
+        start(1, Map.of());
+        put("large", LARGE, BULK);
+        Path file = failReadsOfTheLargeFile(0);
+        StoreCluster.await("it counts as lost", () -> readsAsLost("large"));
+
+        Files.copy(folder.resolve("aside"), file, StandardCopyOption.REPLACE_EXISTING);
+        StoreCluster.await("it counts as sound", () -> cluster.status(0, "repair_backlog") == 0);
+        assertContents();
+    }
+
+    private boolean readsAsLost(String name) {
+        return cluster.client()
+                .get(name, 0, 1, PROMPT)
+                .handle((_, failure) -> failure != null && Damage.isLoss(failure))
+                .join();
+    }
+
+    /** A folder opens as a file does, and fails every read. */
+    private Path failReadsOfTheLargeFile(int node) throws IOException {
+        Path file = ((Stored.InFile) requireNonNull(cluster.node(node).catalog().find("large"))).path();
+        Files.move(file, folder.resolve("aside"));
+        return Files.createDirectory(file);
     }
 
     @Test
