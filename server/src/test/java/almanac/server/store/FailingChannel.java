@@ -13,6 +13,7 @@ final class FailingChannel extends FileChannel {
     private final FileChannel file;
     boolean failsNextSync;
     boolean failsNextWrite;
+    boolean failsNextRead;
     /** The sector that starts here fails every read, and every write of only part of it. */
     long badSector = -4096;
 
@@ -91,6 +92,10 @@ final class FailingChannel extends FileChannel {
 
     @Override
     public int read(ByteBuffer into, long position) throws IOException {
+        if (failsNextRead) {
+            failsNextRead = false;
+            throw new IOException("Input/output error");
+        }
         if (position < badSector + 4096 && position + into.remaining() > badSector) {
             throw new IOException("Input/output error");
         }

@@ -119,6 +119,30 @@ class LogFailureTest {
         assertThat(Files.readAllBytes(path)).isEqualTo(before);
     }
 
+    @Test
+    void tornRecordIsLeftOutThoughAnotherSectorIsBad() throws IOException {
+        while (log.size() < 3 * 4096) {
+            append("object" + log.size());
+        }
+        Stored.InLog whole = append("whole");
+        Stored.InLog torn = append("torn");
+        disk.write(ByteBuffer.allocate(4), log.size() - 4);
+        disk.badSector = 4096;
+
+        assertThat(log.recover()).contains(whole).doesNotContain(torn);
+    }
+
+    @Test
+    void oneReadErrorIsNotNoticed() throws IOException {
+        Catalog catalog = new Catalog();
+        catalog.add(append("sound"), _ -> true);
+        LocalReads reads = new LocalReads(catalog);
+        disk.failsNextRead = true;
+
+        assertThat(reads.range(new Wire.Range("sound", 0, 1)).found()).isEqualTo(Wire.Found.YES);
+        assertThat(reads.corrupt()).isEmpty();
+    }
+
     private Stored.InLog append(String name) throws IOException {
         byte[] content = ("content-" + name).getBytes(US_ASCII);
         ByteBuffer sealed = ByteBuffer.allocate(1000)
