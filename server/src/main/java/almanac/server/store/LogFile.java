@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -170,7 +171,7 @@ final class LogFile {
             return salvage(toWipe);
         }
         List<Stored.InLog> records = decodeAll(bytes);
-        int lastGroup = records.isEmpty() ? 0 : bytes.getInt(records.getLast().position() + GROUP_AT);
+        int lastGroup = lastGroup(bytes, records);
         List<Stored.InLog> live = new ArrayList<>();
         List<Remains> remains = new ArrayList<>();
         int expected = 0;
@@ -198,24 +199,30 @@ final class LogFile {
         return live;
     }
 
-    /** The records whose headers can be read. None is taken for torn, since a bad sector looks the same. */
+    /** The records whose headers can be read. One that touches a bad sector is never taken for torn. */
     private List<Stored.InLog> salvage(Consumer<Remains> toWipe) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(size);
-        int badSectors = 0;
+        BitSet badSectors = new BitSet();
         for (int at = 0; at < size; at += SECTOR_BYTES) {
             try {
                 int length = Math.min(SECTOR_BYTES, size - at);
                 bytes.put(at, Disk.readOrCorrupt(channel, at, length), 0, length);
             } catch (CorruptFileException e) {
-                if (++badSectors > Math.max(1, size / SECTOR_BYTES / 2)) {
+                badSectors.set(at / SECTOR_BYTES);
+                if (badSectors.cardinality() > Math.max(1, size / SECTOR_BYTES / 2)) {
                     throw new IOException("most of " + path + " is unreadable: " + e.getMessage(), e);
                 }
             }
         }
-        LOG.warn("{} has {} unreadable sectors; a peer must supply what was there", path, badSectors);
+        LOG.warn("{} has {} unreadable sectors; a peer must supply what was there", path, badSectors.cardinality());
         List<Stored.InLog> live = new ArrayList<>();
-        for (Stored.InLog record : decodeAll(bytes)) {
-            if (bytes.get(record.position() + STATE_AT) == DELETED) {
+        List<Stored.InLog> records = decodeAll(bytes);
+        int lastGroup = lastGroup(bytes, records);
+        for (Stored.InLog record : records) {
+            int position = record.position();
+            int end = position + recordBytes(record.seal());
+            boolean wasRead = badSectors.get(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES)).isEmpty();
+            if (bytes.get(position + STATE_AT) == DELETED || (wasRead && position >= lastGroup && !isWhole(bytes, record))) {
                 toWipe.accept(contentOf(record));
             } else {
                 live.add(record);
@@ -327,6 +334,10 @@ final class LogFile {
         int start = sealedAt(record);
         return new Remains(
                 start + Seal.HEADER_BYTES, Math.min(size, start + record.seal().sealedBytes()), record);
+    }
+
+    private static int lastGroup(ByteBuffer bytes, List<Stored.InLog> records) {
+        return records.isEmpty() ? 0 : bytes.getInt(records.getLast().position() + GROUP_AT);
     }
 
     private static boolean isZero(ByteBuffer bytes, Remains remains) {
