@@ -25,7 +25,8 @@ class WarehouseFilesTest {
         almanac.ok("export acme/spelled -o spelled.csv.gzip");
 
         assertThat(Files.readAllBytes(almanac.home().resolve("spelled.zstd"))).startsWith(0x28, 0xb5, 0x2f, 0xfd);
-        assertThat(Files.readAllBytes(almanac.home().resolve("spelled.csv.gzip"))).startsWith(0x1f, 0x8b);
+        assertThat(Files.readAllBytes(almanac.home().resolve("spelled.csv.gzip")))
+                .startsWith(0x1f, 0x8b);
         almanac.ok("upload acme/spelled spelled.zstd");
         almanac.ok("upload acme/spelled spelled.csv.gzip");
     }

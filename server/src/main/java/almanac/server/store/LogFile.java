@@ -221,8 +221,11 @@ final class LogFile {
         for (Stored.InLog record : records) {
             int position = record.position();
             int end = position + recordBytes(record.seal());
-            boolean wasRead = badSectors.get(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES)).isEmpty();
-            if (bytes.get(position + STATE_AT) == DELETED || (wasRead && position >= lastGroup && !isWhole(bytes, record))) {
+            boolean wasRead = badSectors
+                    .get(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES))
+                    .isEmpty();
+            if (bytes.get(position + STATE_AT) == DELETED
+                    || (wasRead && position >= lastGroup && !isWhole(bytes, record))) {
                 toWipe.accept(contentOf(record));
             } else {
                 live.add(record);

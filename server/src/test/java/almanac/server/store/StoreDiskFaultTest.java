@@ -1,17 +1,18 @@
 package almanac.server.store;
 
-import static java.util.Objects.requireNonNull;
 import static almanac.engine.port.ObjectStore.Lane.BULK;
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.ObjectStoreContract.contentOf;
 import static almanac.server.store.StoreCluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import io.vertx.core.http.HttpMethod;
@@ -24,7 +25,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import almanac.engine.storage.Damage;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
