@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.cli.cluster.ClusterFiles;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Ports;
+import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
@@ -42,6 +43,13 @@ class EmptyStoresTest {
         PointerService.format(config, config.nodes().getFirst());
         cluster = LocalCluster.open(config.folder());
         cluster.up();
+        awaitSettled();
+    }
+
+    private void awaitSettled() throws Exception {
+        for (NodeConfig store : cluster.config().with(Role.STORE)) {
+            Installation.await(store.id() + " has settled", () -> Files.exists(disk(store).resolve("settled")));
+        }
     }
 
     @AfterEach
@@ -53,10 +61,7 @@ class EmptyStoresTest {
     void emptyStoreIsRefusedUntilARealDiskIsBackAndTheOthersThenHeal() throws Exception {
         start(3);
         ClusterConfig config = cluster.config();
-        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
-        admin.createTenant("acme");
-        Table prices = admin.table("acme/prices");
-        prices.replace(Csv.of("sku,price\na,1\n"));
+        Table prices = createPrices();
         List<NodeConfig> stores = config.with(Role.STORE);
         NodeConfig real = stores.getFirst();
         // It is ready again only once it holds every object.
@@ -79,19 +84,91 @@ class EmptyStoresTest {
     }
 
     @Test
-    @KnownBug("three-empty-stores")
     void storeIsRefusedWhileAsManyNodesAreEmptyAsAnObjectHasReplicas() throws Exception {
-        start(4);
-        ClusterConfig config = cluster.config();
-        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
-        admin.createTenant("acme");
-        admin.table("acme/prices").replace(Csv.of("sku,price\na,1\n"));
-
-        for (NodeConfig store : config.with(Role.STORE).subList(0, 3)) {
+        Table prices = startFourWithATable();
+        for (NodeConfig store : threeStores()) {
             takeDisk(store, store.id());
         }
 
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+        for (NodeConfig store : threeStores()) {
+            assertThat(disk(store).resolve("identity")).doesNotExist();
+        }
+
+        putBackAtOnce();
+        cluster.up();
+        assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+        assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void threeLostDisksHealOnceOneIsDeclaredLost(@TempDir Path other) throws Exception {
+        start(4);
+        for (NodeConfig store : threeStores()) {
+            takeDisk(store, store.id());
+        }
+        Installation installation = Installation.in(other);
+        String force = "cluster force --store --cluster %s --id %s"
+                .formatted(cluster.config().folder().resolve("cluster.json"), threeStores().getFirst().id());
+        installation.run(force).expect(Exit.USAGE);
+        installation.ok(force + " --accept-data-loss");
+
+        cluster.up();
+        awaitSettled();
+        assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void disksThatAreLostOneAfterAnotherHeal() throws Exception {
+        Table prices = startFourWithATable();
+        loseDisksInTurn();
+
+        assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+        assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    @KnownBug("three-old-stores")
+    void storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce() throws Exception {
+        Table prices = startFourWithATable();
+        loseDisksInTurn();
+        prices.put("b", Map.of("price", "2"));
+        putBackAtOnce();
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+    }
+
+    private Table startFourWithATable() throws Exception {
+        start(4);
+        return createPrices();
+    }
+
+    private Table createPrices() {
+        ClusterConfig config = cluster.config();
+        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+        admin.createTenant("acme");
+        Table prices = admin.table("acme/prices");
+        prices.replace(Csv.of("sku,price\na,1\n"));
+        return prices;
+    }
+
+    private List<NodeConfig> threeStores() {
+        return cluster.config().with(Role.STORE).subList(0, 3);
+    }
+
+    private void loseDisksInTurn() throws Exception {
+        for (NodeConfig store : threeStores()) {
+            takeDisk(store, store.id());
+            cluster.up();
+            awaitSettled();
+        }
+    }
+
+    private void putBackAtOnce() throws IOException, InterruptedException {
+        for (NodeConfig store : threeStores()) {
+            takeDisk(store, "stand-in-" + store.id());
+            Files.move(home.resolve(store.id()), disk(store));
+        }
     }
 
     private void takeDisk(NodeConfig store, String to) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import almanac.cli.terminal.Text;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.Standing;
 import almanac.server.pointer.PointerService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -134,8 +135,8 @@ public final class ClusterCommands {
         }
     }
 
-    /** Works on the disk of a pointer node that is stopped, and keeps it stopped meanwhile. */
-    abstract static class OnPointerDisk implements Callable<Integer> {
+    /** Works on the disk of a node that is stopped, and keeps it stopped meanwhile. */
+    abstract static class OnDisk implements Callable<Integer> {
         @Mixin
         NodeChoice choice = new NodeChoice();
 
@@ -143,14 +144,18 @@ public final class ClusterCommands {
         Output output = new Output();
 
         /** Returns what to tell the operator. */
-        abstract String apply(ClusterConfig cluster, NodeConfig node);
+        abstract String apply(ClusterConfig cluster, NodeConfig node) throws IOException;
+
+        Role role() {
+            return Role.POINTER;
+        }
 
         @Override
         public Integer call() throws IOException {
             ClusterConfig cluster = choice.cluster();
             NodeConfig node = cluster.node(choice.id);
-            if (!node.has(Role.POINTER)) {
-                throw new Failure(Exit.USAGE, node.id() + " is not a pointer node");
+            if (!node.has(role())) {
+                throw new Failure(Exit.USAGE, node.id() + " is not a " + role().label() + " node");
             }
             try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
                 String done = apply(cluster, node);
@@ -167,7 +172,7 @@ public final class ClusterCommands {
                 "Never format a node that lost its disk: just start it, and it catches up from the others."
             },
             footer = "  almanac cluster format --cluster prod/cluster.json --id pointer-1")
-    static final class Format extends OnPointerDisk {
+    static final class Format extends OnDisk {
         @Override
         String apply(ClusterConfig cluster, NodeConfig node) {
             try {
@@ -183,18 +188,33 @@ public final class ClusterCommands {
             name = "force",
             description = {"Let a stopped pointer node start although a member is lost for good.", Force.RISK},
             footer = "  almanac cluster force --cluster prod/cluster.json --id pointer-1 --accept-data-loss")
-    static final class Force extends OnPointerDisk {
+    static final class Force extends OnDisk {
         static final String RISK = "After a full stop the pointer nodes wait for all members, to find the newest log."
                 + " Forcing lets a majority go ahead. If one of those has an old or empty disk, saved writes that only"
                 + " the absent members hold are lost, and their versions are given out again.";
+        static final String STORE_RISK = "Store nodes refuse to work while so many are empty that some objects have no"
+                + " other replica. Forcing gives those objects up, and damages their tables. If the old disks are put"
+                + " back later, saved writes are lost.";
 
         @Option(names = "--accept-data-loss", description = "Go ahead despite that risk.")
         boolean accepted;
 
+        @Option(names = "--store", description = {"Instead, declare a stopped store node's disk lost.", STORE_RISK})
+        boolean store;
+
         @Override
-        String apply(ClusterConfig cluster, NodeConfig node) {
+        Role role() {
+            return store ? Role.STORE : Role.POINTER;
+        }
+
+        @Override
+        String apply(ClusterConfig cluster, NodeConfig node) throws IOException {
             if (!accepted) {
-                throw new Failure(Exit.USAGE, RISK + "\nTo go ahead, add --accept-data-loss");
+                throw new Failure(Exit.USAGE, (store ? STORE_RISK : RISK) + "\nTo go ahead, add --accept-data-loss");
+            }
+            if (store) {
+                Standing.SETTLED.saveIn(cluster.folderOf(node).resolve("store"));
+                return "From its next start, " + node.id() + " counts as holding its share of the objects.";
             }
             PointerService.force(cluster, node);
             return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes.";

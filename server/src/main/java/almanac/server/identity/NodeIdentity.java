@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeIdentity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
     private static final long SAVE_MILLIS = 50;
+    private static final long SETTLE_MILLIS = 100;
     private static final long REVIEW_MILLIS = 1000;
     private static final int REVIEWS_BETWEEN_COMPARISONS = 5;
 
@@ -51,8 +53,9 @@ public final class NodeIdentity implements AutoCloseable {
     private final Inquest inquest;
     private final VettedMap map;
     private final @Nullable Member member;
+    private final @Nullable Admission admission;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            3, Thread.ofPlatform().name("identity").daemon().factory());
+            4, Thread.ofPlatform().name("identity").daemon().factory());
 
     private volatile @Nullable String refusal;
     private boolean doubted;
@@ -64,16 +67,24 @@ public final class NodeIdentity implements AutoCloseable {
             Witness witness,
             Inquest inquest,
             PointerStore pointers,
-            @Nullable Member member) {
+            @Nullable Member member,
+            @Nullable Admission admission) {
+        this.admission = admission;
         this.self = self;
         this.network = network;
         this.witness = witness;
         this.inquest = inquest;
         this.member = member;
-        this.map = new VettedMap(pointers, !self.onlyServes(), witness, inquest.marks(), inquest.store());
+        this.map = new VettedMap(pointers, !self.onlyServes(), witness, inquest.marks(), inquest.store(), this::admit);
     }
 
-    public void start(Troubles troubles) {
+    /** @param storeReady whether this node's store role has copied what it lacked */
+    public void start(Troubles troubles, BooleanSupplier storeReady) {
+        if (admission != null) {
+            var _ = threads.scheduleWithFixedDelay(
+                    () -> troubles.attempt("settle the store's folder", () -> admission.settle(storeReady.getAsBoolean())),
+                    0, SETTLE_MILLIS, MILLISECONDS);
+        }
         var _ = threads.scheduleWithFixedDelay(
                 () -> troubles.attempt("save the identity", () -> save(false)), 0, SAVE_MILLIS, MILLISECONDS);
         var _ = threads.scheduleWithFixedDelay(
@@ -144,6 +155,14 @@ public final class NodeIdentity implements AutoCloseable {
         if (!marks || !self.has(Role.STORE)) {
             return CompletableFuture.completedFuture(true);
         }
+        return admit(point).thenCompose(_ -> hold(point));
+    }
+
+    private CompletableFuture<?> admit(Point point) {
+        return admission == null ? CompletableFuture.completedFuture(true) : admission.admit(point, threads);
+    }
+
+    private CompletableFuture<?> hold(Point point) {
         witness.see(point);
         return witness.hasSynced(point)
                 ? CompletableFuture.completedFuture(true)
@@ -155,7 +174,8 @@ public final class NodeIdentity implements AutoCloseable {
                 (self.has(Role.STORE) ? "the store of node " : "node ") + self.id(),
                 witness.point(),
                 map.isFollowing(),
-                member == null ? null : member.objection());
+                member == null ? null : member.objection(),
+                admission == null ? Standing.NEW : admission.standing());
     }
 
     /** A reason counts once it is there for a second time, since an ordinary cold start passes through some. */

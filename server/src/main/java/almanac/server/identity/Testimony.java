@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param holder who, in words for the operator
  * @param following whether it has just heard from a pointer leader
  * @param objection why its pointer member won't start, or why it can't take part at all
+ * @param standing of a store node's folder
  */
 public record Testimony(
         String holder,
         @Nullable Point seen,
         boolean following,
-        @Nullable String objection) {}
+        @Nullable String objection,
+        Standing standing) {
+    public Testimony(String holder, @Nullable Point seen, boolean following, @Nullable String objection) {
+        this(holder, seen, following, objection, Standing.NEW);
+    }
+}

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +32,19 @@ final class VettedMap implements PointerStore {
     private final Witness witness;
     private final StoreMarks marks;
     private final ObjectStore store;
+    private final Function<Point, CompletableFuture<?>> admission;
 
     private volatile @Nullable Point followed;
     private volatile @Nullable String refusal;
     private volatile boolean wentBack;
     private volatile long heardNanos = System.nanoTime() - FOLLOWING_NANOS;
 
-    /** Unless {@code whole}, the feed gives only this node's share of the map. */
-    VettedMap(PointerStore pointers, boolean whole, Witness witness, StoreMarks marks, ObjectStore store) {
+    /**
+     * @param whole false if the feed gives only this node's share of the map
+     * @param admission completes if this node's folder may take the mark
+     */
+    VettedMap(PointerStore pointers, boolean whole, Witness witness, StoreMarks marks, ObjectStore store, Function<Point, CompletableFuture<?>> admission) {
+        this.admission = admission;
         this.whole = whole;
         this.pointers = pointers;
         this.witness = witness;
@@ -151,6 +157,7 @@ final class VettedMap implements PointerStore {
                 }
                 Adoption.check(map, store);
             }
+            admission.apply(point).join();
             marks.advance(point).join();
             wentBack = false;
             refusal = null;

@@ -16,8 +16,10 @@ import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.copy.CopyFolder;
 import almanac.server.http.HttpApi;
+import almanac.server.identity.Admission;
 import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
+import almanac.server.identity.StoreNodeMarks;
 import almanac.server.identity.Witness;
 import almanac.server.identity.Witnesses;
 import almanac.server.net.IdleConnections;
@@ -84,7 +86,8 @@ public final class RunningNode implements AutoCloseable {
         PeerNetwork network = PeerNetwork.of(cluster, self);
         Roster roster = own(new Roster(cluster, self.id()));
         // A store's folder may be a volume of its own, and its mark must go where it goes.
-        Witness witness = new Witness(self.has(Role.STORE) ? folder.resolve("store") : folder);
+        Path marked = self.has(Role.STORE) ? folder.resolve("store") : folder;
+        Witness witness = new Witness(marked);
         network.speakFor(witness::eraId);
         CompressingStore store = ObjectStores.open(cluster, network, scheduler.troubles());
         Needs.proveZstd(folder);
@@ -103,8 +106,9 @@ public final class RunningNode implements AutoCloseable {
 
         HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network, self.onlyServes() ? self.id() : null);
+        Admission admission = storeService != null && inquest.marks() instanceof StoreNodeMarks stores ? new Admission(marked, witness, stores) : null;
         NodeIdentity identity = own(new NodeIdentity(
-                self, network, witness, inquest, pointers, pointerService == null ? null : pointerService.guard()));
+                self, network, witness, inquest, pointers, pointerService == null ? null : pointerService.guard(), admission));
         Node shared = Node.of(
                 self.id(),
                 Roster.members(cluster),
@@ -144,7 +148,7 @@ public final class RunningNode implements AutoCloseable {
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
         NodeStatus status = new NodeStatus(roster, self, engine, door, folders, identity, pointerService, storeService);
-        identity.start(scheduler.troubles());
+        identity.start(scheduler.troubles(), () -> storeService != null && storeService.isReady());
         roster.followSecrets(scheduler.troubles(), secrets -> {
             network.useSecrets(secrets.betweenNodes());
             engine.tokens().useAdminTokens(secrets.adminTokens());

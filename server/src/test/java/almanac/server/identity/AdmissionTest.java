@@ -1,0 +1,92 @@
+package almanac.server.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Role;
+import almanac.server.config.NodeConfig;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AdmissionTest {
+    private final History history = new History();
+    private final Point own = history.begin(100);
+
+    /** Each letter is a node: empty, marked, healing, settled, forced, of another cluster, or silent (?). Spaces part zones. */
+    @ParameterizedTest
+    @CsvSource({
+        "e, admitted",
+        "eeee, admitted",
+        "eeem, admitted",
+        "eee?, waits",
+        "es, admitted",
+        "ees, admitted",
+        "e?s, admitted",
+        "e??, waits",
+        "eeh, refused",
+        "eess, admitted",
+        "emms, admitted",
+        "eees, refused",
+        "eeessss, refused",
+        "eehs, refused",
+        "eeos, refused",
+        "e??s, waits",
+        "eefs, admitted",
+        "eee sss, admitted",
+        "eee ess, refused",
+        "eee eee sss, admitted",
+        "ess ess ess, refused"
+    })
+    void emptyNodeIsAdmittedOnlyWhileEveryObjectHasAnotherReplica(String store, String expected) {
+        assertThat(verdict(roll(store))).isEqualTo(expected);
+    }
+
+    private static String verdict(Admission.Roll roll) {
+        try {
+            roll.requireRoomForAnEmptyNode();
+            return "admitted";
+        } catch (Refusal _) {
+            return "refused";
+        } catch (AlmanacException _) {
+            return "waits";
+        }
+    }
+
+    private Admission.Roll roll(String store) {
+        List<NodeConfig> nodes = new ArrayList<>();
+        Map<String, Testimony> answers = new HashMap<>();
+        int zone = 0;
+        for (char kind : store.toCharArray()) {
+            if (kind == ' ') {
+                zone++;
+                continue;
+            }
+            String id = "store-" + nodes.size();
+            nodes.add(new NodeConfig(id, List.of(Role.STORE), URI.create("http://127.0.0.1:1"), id, null, 2, 3, null, null)
+                    .in("zone-" + zone, null));
+            if (kind != '?') {
+                answers.put(id, word(kind));
+            }
+        }
+        return new Admission.Roll(own, nodes, answers);
+    }
+
+    private Testimony word(char kind) {
+        Point seen = switch (kind) {
+            case 'e', 'f' -> null;
+            case 'o' -> history.begin(7);
+            default -> own;
+        };
+        Standing standing = switch (kind) {
+            case 'e', 'm' -> Standing.NEW;
+            case 'h' -> Standing.HEALING;
+            default -> Standing.SETTLED;
+        };
+        return new Testimony("a node", seen, false, null, standing);
+    }
+}
