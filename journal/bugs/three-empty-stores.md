@@ -1,11 +1,11 @@
 # Three empty store nodes beside a marked one take writes
 
 Names: three-empty-stores, the second remainder of ops1-5
-State: open
+State: fixed
 
 ## Who found it
 
-A model, by reading, while it fixed [the case where all are empty](empty-store-adopted.md). A model showed it on a cluster.
+A model, by reading, while it fixed [the case where all are empty](empty-store-adopted.md). A model showed it on a cluster, and another fixed it.
 
 ## How it showed
 
@@ -17,17 +17,21 @@ One marked node lets the empty ones heal as lost disks. A write may then lie onl
 
 ## Fix
 
-None. These were worked through, and not built:
+An empty store node asks all the others before it takes a mark, and so before any put (`Admission`). It goes on only if the nodes that hold their share include a replica of every object. Silent nodes, another cluster's disks and nodes that are still healing don't count. `cluster force --store` declares a disk lost.
 
-- Refusing while three nodes have no mark. So do three that are being added, that start late at a cluster's birth, or that come from 0.1.0, and nothing records which nodes ever had one.
-- Refusing only if objects are missing too. Three disks that are really lost look the same. A large cluster that has lost a few objects would then refuse for good, and no command overrides that.
+An earlier attempt stopped at telling lost disks from a first start, which seemed to need a record of the marked nodes. One bit in each folder is enough: a node is `settled` once it has seen all store nodes marked, or has healed. Until some node is, the store is at its first start, and an empty node needs only an answer from all the others, as the check of an unmarked store already did.
 
-A fix needs a record of the marked nodes and a command that declares a disk lost. The docs now give the safe order.
+Readiness alone can't stand for "healed": a node also gets ready by copying from empty peers.
+
+What remains:
+
+- [Disks that were replaced in turn, and come back together](three-old-stores.md).
+- Nodes look every 100 ms whether they have settled. Until the first has, in a new cluster or at the first start after an upgrade, empty nodes are admitted as before.
 
 ## Cost
 
-None.
+Three disks that are really lost need the operator. So does a node that is added while two others are empty, or three that are added at once by editing cluster.json. An empty node waits, with its other roles, while two more are down or healing. A store folder has up to two more empty files, and a witness's answer one more field.
 
 ## Test
 
-`EmptyStoresTest.storeIsRefusedWhileAsManyNodesAreEmptyAsAnObjectHasReplicas`, which is expected to fail.
+`EmptyStoresTest.storeIsRefusedWhileAsManyNodesAreEmptyAsAnObjectHasReplicas` failed before the fix. Two more there cover the command and disks that are lost in turn, and `AdmissionTest` the rule.

@@ -48,7 +48,8 @@ class EmptyStoresTest {
 
     private void awaitSettled() throws Exception {
         for (NodeConfig store : cluster.config().with(Role.STORE)) {
-            Installation.await(store.id() + " has settled", () -> Files.exists(disk(store).resolve("settled")));
+            Installation.await(
+                    store.id() + " has settled", () -> Files.exists(disk(store).resolve("settled")));
         }
     }
 
@@ -109,7 +110,9 @@ class EmptyStoresTest {
         }
         Installation installation = Installation.in(other);
         String force = "cluster force --store --cluster %s --id %s"
-                .formatted(cluster.config().folder().resolve("cluster.json"), threeStores().getFirst().id());
+                .formatted(
+                        cluster.config().folder().resolve("cluster.json"),
+                        threeStores().getFirst().id());
         installation.run(force).expect(Exit.USAGE);
         installation.ok(force + " --accept-data-loss");
 

@@ -199,7 +199,9 @@ public final class ClusterCommands {
         @Option(names = "--accept-data-loss", description = "Go ahead despite that risk.")
         boolean accepted;
 
-        @Option(names = "--store", description = {"Instead, declare a stopped store node's disk lost.", STORE_RISK})
+        @Option(
+                names = "--store",
+                description = {"Instead, declare a stopped store node's disk lost.", STORE_RISK})
         boolean store;
 
         @Override

@@ -82,8 +82,11 @@ public final class NodeIdentity implements AutoCloseable {
     public void start(Troubles troubles, BooleanSupplier storeReady) {
         if (admission != null) {
             var _ = threads.scheduleWithFixedDelay(
-                    () -> troubles.attempt("settle the store's folder", () -> admission.settle(storeReady.getAsBoolean())),
-                    0, SETTLE_MILLIS, MILLISECONDS);
+                    () -> troubles.attempt(
+                            "settle the store's folder", () -> admission.settle(storeReady.getAsBoolean())),
+                    0,
+                    SETTLE_MILLIS,
+                    MILLISECONDS);
         }
         var _ = threads.scheduleWithFixedDelay(
                 () -> troubles.attempt("save the identity", () -> save(false)), 0, SAVE_MILLIS, MILLISECONDS);

@@ -43,7 +43,13 @@ final class VettedMap implements PointerStore {
      * @param whole false if the feed gives only this node's share of the map
      * @param admission completes if this node's folder may take the mark
      */
-    VettedMap(PointerStore pointers, boolean whole, Witness witness, StoreMarks marks, ObjectStore store, Function<Point, CompletableFuture<?>> admission) {
+    VettedMap(
+            PointerStore pointers,
+            boolean whole,
+            Witness witness,
+            StoreMarks marks,
+            ObjectStore store,
+            Function<Point, CompletableFuture<?>> admission) {
         this.admission = admission;
         this.whole = whole;
         this.pointers = pointers;

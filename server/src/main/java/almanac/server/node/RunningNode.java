@@ -106,9 +106,17 @@ public final class RunningNode implements AutoCloseable {
 
         HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network, self.onlyServes() ? self.id() : null);
-        Admission admission = storeService != null && inquest.marks() instanceof StoreNodeMarks stores ? new Admission(marked, witness, stores) : null;
+        Admission admission = storeService != null && inquest.marks() instanceof StoreNodeMarks stores
+                ? new Admission(marked, witness, stores)
+                : null;
         NodeIdentity identity = own(new NodeIdentity(
-                self, network, witness, inquest, pointers, pointerService == null ? null : pointerService.guard(), admission));
+                self,
+                network,
+                witness,
+                inquest,
+                pointers,
+                pointerService == null ? null : pointerService.guard(),
+                admission));
         Node shared = Node.of(
                 self.id(),
                 Roster.members(cluster),

@@ -67,7 +67,8 @@ class AdmissionTest {
                 continue;
             }
             String id = "store-" + nodes.size();
-            nodes.add(new NodeConfig(id, List.of(Role.STORE), URI.create("http://127.0.0.1:1"), id, null, 2, 3, null, null)
+            nodes.add(new NodeConfig(
+                            id, List.of(Role.STORE), URI.create("http://127.0.0.1:1"), id, null, 2, 3, null, null)
                     .in("zone-" + zone, null));
             if (kind != '?') {
                 answers.put(id, word(kind));
