@@ -61,7 +61,8 @@ class AdmissionTest {
         List<NodeConfig> nodes = new ArrayList<>();
         Map<String, Testimony> answers = new HashMap<>();
         int zone = 0;
-        for (char kind : store.toCharArray()) {
+        for (int i = 0; i < store.length(); i++) {
+            char kind = store.charAt(i);
             if (kind == ' ') {
                 zone++;
                 continue;
