@@ -19,6 +19,8 @@ A full node pauses its repairs, any backlog made every store node unsafe to stop
 
 A node's own backlog no longer counts against stopping it. A rolling restart goes on, and says so, when the only obstacle is a full node's backlog, or with `--force` any backlog. The full node restarts last, not first: if its share still doesn't fit it stays unready, and by then all others have the new list, so it can be removed.
 
+In 2 of 7 later runs of the script the command then waited for that node, which it would have done for an hour. It now ends with an error once the node has been full for a minute with no progress. `FullStoreWatchTest` has that rule.
+
 A backlog that is left over from a dead peer was not tried. By the code, `--force` now passes it.
 
 ## Cost

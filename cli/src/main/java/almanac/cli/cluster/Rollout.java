@@ -81,7 +81,7 @@ final class Rollout {
                         all || node.getValue().at("/config/needs_restart").asBoolean(false))
                 .sorted(Comparator.comparing((Map.Entry<NodeConfig, JsonTree> node) ->
                                 node.getValue().path("ready").asBoolean(false))
-                        .thenComparing(node -> isFull(node.getValue()))
+                        .thenComparing(node -> FullStoreWatch.isFull(node.getValue()))
                         .thenComparing(node -> !node.getKey().has(Role.STORE))
                         // The leader then hands over only once.
                         .thenComparing(node ->
@@ -150,16 +150,14 @@ final class Rollout {
                 .filter(store -> status.of(store).at("/store/repair_backlog").asInt(0) > 0)
                 .toList();
         if (!status.says(node, "safe_but_for_repairs")
-                || !(force || behind.stream().allMatch(store -> store.equals(node) || isFull(status.of(store))))) {
+                || !(force
+                        || behind.stream()
+                                .allMatch(store -> store.equals(node) || FullStoreWatch.isFull(status.of(store))))) {
             return false;
         }
         log.accept("Repairs are due on %s, so writes may wait while %s restarts."
                 .formatted(behind.stream().map(NodeConfig::id).toList(), node.id()));
         return true;
-    }
-
-    private static boolean isFull(JsonTree status) {
-        return !status.at("/store/has_room").asBoolean(true);
     }
 
     private void restart(NodeConfig node) throws IOException, InterruptedException {
@@ -174,9 +172,15 @@ final class Rollout {
         Watch.Status known = watch.seenBy(awaited.getFirst());
         for (NodeConfig node : awaited) {
             if (!known.says(node, "ready")) {
+                FullStoreWatch room = new FullStoreWatch(node.id(), System::nanoTime);
                 watch.await(node.id() + " is ready", () -> {
                     machines.requireRunning(cluster, node);
-                    return watch.seenBy(node).says(node, "ready");
+                    Watch.Status status = watch.seenBy(node);
+                    if (status.says(node, "ready")) {
+                        return true;
+                    }
+                    room.requireProgress(status.of(node));
+                    return false;
                 });
             }
         }
