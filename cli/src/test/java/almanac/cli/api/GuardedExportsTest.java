@@ -25,6 +25,23 @@ class GuardedExportsTest extends ApiContract {
     }
 
     @Test
+    void keyThatMayStandForTwoRowsIsRefused() {
+        http.send("POST", table + "/replace", "handle,state\n@bob,blocked\n'@bob,blocked\n@cy,open\n".getBytes(UTF_8))
+                .ok();
+        byte[] export = http.get(table + "/export?spreadsheet=true").text().getBytes(UTF_8);
+
+        String reply = http.send("POST", table + "/replace?as_edits=true&base=1", export)
+                .text();
+
+        assertThat(rows()).containsExactlyInAnyOrder("@bob,blocked", "'@bob,blocked", "@cy,open");
+        assertThat(reply).contains("duplicate_key", "may stand for");
+        byte[] exact =
+                http.get(table + "/export").text().replace("open", "shut").getBytes(UTF_8);
+        http.send("POST", table + "/replace?as_edits=true&base=1", exact).ok();
+        assertThat(rows()).containsExactlyInAnyOrder("@bob,blocked", "'@bob,blocked", "@cy,shut");
+    }
+
+    @Test
     void apostrophesInAnExportsHeaderNameTheSameColumns() {
         http.post(table + "/replace", "@id,Growth +/-,c\na,1,x\nb,2,y\n").ok();
         String export = http.get(table + "/export?spreadsheet=true").text();

@@ -2,6 +2,7 @@ package almanac.engine.upload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.engine.ErrorCode;
 import almanac.format.Cells;
 import almanac.format.InertCells;
 import almanac.format.KeyKind;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,34 +56,50 @@ record GuardedRows(TableView version, TableView file) {
         return Cells.encode(cells);
     }
 
+    /** Refuses to take a row for deleted if the file has a key that may stand for it, but also for another. */
     private byte @Nullable [] underGuardedKey(byte[] key) {
         byte[] returned = returnedKey(key);
-        return returned != null && Arrays.equals(key, exportedKey(returned)) ? rowOf(file, returned) : null;
+        if (returned != null && Arrays.equals(key, exportedKey(returned))) {
+            return rowOf(file, returned);
+        }
+        byte[] shared = firstSpelling(key, other -> rowOf(file, other) != null, GuardedRows::returnedSpellings);
+        if (shared != null) {
+            String text = new String(shared, UTF_8);
+            throw ErrorCode.DUPLICATE_KEY
+                    .because("The key \"" + text + "\" may stand for two rows, since an export for a spreadsheet writes \""
+                            + new String(key, UTF_8) + "\" like that too. Start from an exact export and keep both rows."
+                            + " To remove one, delete it in the table.")
+                    .with("key", text);
+        }
+        return null;
     }
 
     /** The first key that only the file has, and that is this one with some of the export's apostrophes. */
     private byte @Nullable [] returnedKey(byte[] exported) {
-        return firstSpelling(
-                exported,
-                file,
-                version,
-                (cell, runsOn) -> InertCells.partlyBare(InertCells.of(cell, runsOn)).reversed().stream()
-                        .filter(text -> InertCells.standsFor(text, cell, runsOn)));
+        return firstSpelling(exported, onlyIn(file, version), GuardedRows::returnedSpellings);
+    }
+
+    private static Stream<String> returnedSpellings(String cell, boolean runsOn) {
+        return InertCells.partlyBare(InertCells.of(cell, runsOn)).reversed().stream()
+                .filter(text -> InertCells.standsFor(text, cell, runsOn));
     }
 
     /** The first key that only the version has, and that may have come back as this one. */
     private byte @Nullable [] exportedKey(byte[] returned) {
         return firstSpelling(
                 returned,
-                version,
-                file,
+                onlyIn(version, file),
                 (text, runsOn) ->
                         InertCells.partlyBare(text).stream().filter(cell -> InertCells.standsFor(text, cell, runsOn)));
     }
 
+    private static Predicate<byte[]> onlyIn(TableView having, TableView lacking) {
+        return key -> rowOf(having, key) != null && rowOf(lacking, key) == null;
+    }
+
     /** The spellings get each of the key's cells, and whether it runs on. */
     private byte @Nullable [] firstSpelling(
-            byte[] key, TableView having, TableView lacking, BiFunction<String, Boolean, Stream<String>> spellings) {
+            byte[] key, Predicate<byte[]> wanted, BiFunction<String, Boolean, Stream<String>> spellings) {
         KeyKind kind = version.schema().kind();
         List<String> names = version.schema().key();
         String text = new String(key, UTF_8);
@@ -99,10 +117,7 @@ record GuardedRows(TableView version, TableView file) {
         }
         for (List<String> spelled : keys) {
             byte[] other = kind == null ? spelled.getFirst().getBytes(UTF_8) : kind.stored(spelled);
-            if (other != null
-                    && !spelled.equals(cells)
-                    && rowOf(having, other) != null
-                    && rowOf(lacking, other) == null) {
+            if (other != null && !spelled.equals(cells) && wanted.test(other)) {
                 return other;
             }
         }
