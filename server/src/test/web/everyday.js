@@ -319,6 +319,7 @@ export function everyday() {
     await openTable();
     await colleagueSets("web-1", { tier: "later" });
     await dropFile(`${name}.v1.csv`, HOSTS.replace("bronze", "tin"));
+    await button("Yes, save my changes as edits").click();
     await see("What will change");
     await page.getByLabel("All of the table's rows").check();
     await page.getByLabel("The file was exported from this table").check();
@@ -340,8 +341,10 @@ export function everyday() {
     await page.getByRole("row", { name: /changed web-2/ }).waitFor();
     await button(`Replace ${name}`).waitFor();
     await dropFile(`${name}.v1 edited.csv`, HOSTS.replace("gold", "mine"));
+    await button("Yes, save my changes as edits").click();
     await page.getByRole("row", { name: /both changed it web-1 core theirs mine/ }).waitFor();
     await dropFile(`${name}.v1 edited.csv`, HOSTS.replace("bronze", "tin"));
+    await button("Yes, save my changes as edits").click();
     await button(`Save as edits of ${name}`).click();
     await see("Rows against version 1: 0 added, 1 changed, 0 removed.");
     assert.deepEqual(await storedRows(), ["web-1,core,theirs", "web-2,core,silver", "web-3,search,tin"]);
@@ -448,7 +451,9 @@ export function everyday() {
 
     await press("Escape", "n", "0", "Tab", "1", "Tab", "2", "Enter");
     await see("Added in version 5");
-    await press("Escape", "/", "Enter");
+    await press("Escape", "/", "Backspace");
+    await cell("bronze").waitFor();
+    await press("Enter");
     await page.locator("td:focus").waitFor();
     await press("Control+End");
     await focused("bronze");

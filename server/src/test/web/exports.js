@@ -56,11 +56,22 @@ export function returnedExports() {
     assert.equal((await storedRows())[2], "web-3,search,mine");
   });
 
-  it("takes an export that repeats the earlier edits for one without asking", async () => {
+  it("asks too if a later write has repeated the edit", async () => {
+    await openTable();
+    await colleagueSets("web-3", { tier: "fixed" });
+    await colleagueSets("web-3", { team: "later", tier: "fixed" });
+    const commit = page.getByRole("button", { name: /^(Save as edits of|Replace) / });
+    await dropFile(`${name}.v2.csv`, HOSTS);
+    await commit.or(button("No, keep the edits")).waitFor();
+    assert.equal(await commit.count(), 0);
+  });
+
+  it("keeps earlier and later edits when it saves an export that repeats the earlier ones", async () => {
     await openTable();
     await colleagueSets("web-3", { tier: "fixed" });
     await colleagueSets("web-2", { tier: "later" });
     await dropFile(`${name}.v2.csv`, HOSTS.replace("bronze", "fixed").replace("gold", "mine"));
+    await button("Yes, save my changes as edits").click();
     await button(`Save as edits of ${name}`).click();
     await see("Saved the changes as version 4");
     assert.deepEqual(await storedRows(), ["web-1,core,mine", "web-2,core,later", "web-3,search,fixed"]);
@@ -91,8 +102,10 @@ export function returnedExports() {
     await button(`Save as edits of ${name}`).click();
     await see("Saved the changes as version 2");
     await dropFile(`${name}.v1.csv`, HOSTS.replace("bronze", "tin"));
+    await button("Yes, save my changes as edits").click();
     await see("To change a cell back, export the table again.");
     await dropFile(`${name}.v1.csv`, HOSTS.replace("gold", "corrected"));
+    await button("Yes, save my changes as edits").click();
     await see("1 row that you changed has also changed in the table");
   });
 }

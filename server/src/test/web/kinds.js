@@ -43,6 +43,7 @@ export function kinds() {
     await page.getByLabel("New use").fill("dns");
     await press("Enter");
     await see("Added in version 3");
+    await page.getByLabel("Find").fill("");
     await button("Delete TCP,443").click();
     await button("Delete").click();
     await see("Deleted in version 4");

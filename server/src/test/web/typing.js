@@ -231,6 +231,50 @@ export function typing() {
     assert.equal((await storedRow("k7")).value, "v7");
   });
 
+  for (const key of ["End", "Home", "PageDown", "F2", "Enter", "Delete"]) {
+    it(`saves no value after ${key} was pressed before the row that was looked for had come`, async () => {
+      await openTable(numberedRows(2500));
+      await page.getByRole("gridcell").nth(1).click();
+      const release = await holdBack(/\/lookup$/);
+      await press("Escape", "/", "k", "7", "Enter", key);
+      release();
+      await page.getByText("1 row", { exact: true }).waitFor();
+      await page.locator("td:focus").or(page.getByText("Nothing was saved")).waitFor();
+      await press(..."mine", "Enter");
+      await see(/Saved as|Choose (a cell|another)/);
+      assert.equal(await page.locator("td:focus").count(), 0);
+      assert.equal((await storedRow("k7")).value, "v7");
+    });
+  }
+
+  it("leaves Find as it is typed when a row that was added earlier arrives", async () => {
+    await openTable();
+    const release = await holdBack(/\/row\?key=a-2$/);
+    await press("n", ..."a-2", "Enter", "Escape", "/", ..."web-");
+    release();
+    await see("Added in version 2");
+    await press("2");
+    assert.equal(await page.getByLabel("Find").inputValue(), "web-2");
+    await page.getByText("1 row", { exact: true }).waitFor();
+    await press("Enter", "End", ..."mine", "Enter");
+    await see("Saved as version 3");
+    assert.deepEqual(await storedRows(), ["a-2,,", "web-1,core,gold", "web-2,core,mine", "web-3,search,bronze"]);
+  });
+
+  it("leaves the selected cell where it is when a deletion's undo arrives", async () => {
+    await openTable();
+    await cell("gold").click();
+    await press("Delete");
+    await button("Delete").click();
+    await see("Deleted in version 2");
+    await cell("bronze").click();
+    await press("Control+z");
+    await see("in version 3");
+    await press(..."mine", "Enter");
+    await see("Saved as version 4");
+    assert.deepEqual(await storedRows(), ["web-1,core,gold", "web-2,core,silver", "web-3,search,mine"]);
+  });
+
   it("takes a whole value straight after Enter in Find, once the row is in sight", async () => {
     await openTable(numberedRows(2500));
     await page.getByRole("gridcell").nth(1).click();

@@ -10,6 +10,8 @@ import { textBox } from "./text-box.js";
 import { pauseInTyping } from "./timing.js";
 
 const ROWS_PER_JUMP = 10;
+const MODIFIER = /^(Shift|Control|Alt|AltGraph|Meta|CapsLock)$/;
+const KEY_OF_A_CELL = /^(Arrow.*|Page.*|Home|End|Tab|Enter|F2|Delete)$/;
 
 /**
  * @typedef {import("./row-pages.js").Screen} Screen
@@ -291,8 +293,8 @@ export class Grid {
 
   /** @param {KeyboardEvent} event */
   #onKeyWithoutCell(event) {
-    if (this.#holding && (this.#replacesCell(event) || /^(Arrow|Tab$)/.test(event.key))) {
-      this.#holding.missed = true;
+    if (this.#holding && !MODIFIER.test(event.key)) this.#holding.missed = true;
+    if (this.#holding && (this.#replacesCell(event) || KEY_OF_A_CELL.test(event.key))) {
       toast("Nothing was saved: you began before the rows had come. Choose a cell.");
     } else if (this.#replacesCell(event)) toast("The cell that you had selected has left the list. Choose another.");
     else if (event.key.startsWith("Arrow")) this.#move(0, 0);

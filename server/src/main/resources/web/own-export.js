@@ -45,8 +45,9 @@ export function versionInName(table, file) {
  * @param {number} version
  */
 export async function isMostly(table, file, format, version) {
+  const options = { format, as_edits: true, base: version, dry_run: true };
   /** @type {{previous_rows?: number, changed?: number, removed?: number}} */
-  const counts = await dryRun(table, file, { format, as_edits: true, base: version }).catch(
+  const counts = await runUpload(table, file, options, () => {}, new AbortController().signal).catch(
     // A conflict with later edits has the counts too.
     (error) => (error instanceof ApiError ? Object(error.problem) : {}),
   );
@@ -55,29 +56,14 @@ export async function isMostly(table, file, format, version) {
 }
 
 /**
- * Whether the file may contradict an edit from up to that version. Only its user knows if they changed that cell, or if
- * the file never had the edit.
+ * Only its user knows if a file that differs from an edit has changed that cell, or never had the edit.
  * @param {Table} table
- * @param {File} file
- * @param {string} format
- * @param {number} version
  */
-export async function mayEndEdits(table, file, format, version) {
+export async function mayHaveEdits(table) {
   try {
     const { edits, next_cursor: more } = await listEdits(table, false, null, 1);
-    if (edits.length === 0 && !more) return false;
-    const options = { format, base: version, on_conflict: "rebase", overwrite_edits: false };
-    return (await dryRun(table, file, options)).overwritten_edits > 0;
+    return edits.length > 0 || Boolean(more);
   } catch {
     return true;
   }
-}
-
-/**
- * @param {Table} table
- * @param {File} file
- * @param {Query} options
- */
-function dryRun(table, file, options) {
-  return runUpload(table, file, { ...options, dry_run: true }, () => {}, new AbortController().signal);
 }

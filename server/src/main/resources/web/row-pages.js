@@ -44,8 +44,6 @@ export class RowPages {
   #added = [];
   /** @type {Set<string>} rows that the user edited, which stay although they may no longer be what was looked for */
   #edited = new Set();
-  /** @type {string | null} */
-  #wantedKey = null;
 
   /** @param {import("./table.js").Table} table */
   constructor(table) {
@@ -72,13 +70,9 @@ export class RowPages {
     this.#edited.add(key);
   }
 
-  /**
-   * Brings a row onto the next screen.
-   * @param {string} key
-   */
-  reveal(key) {
-    this.query = "";
-    this.#wantedKey = key;
+  /** @param {string} key of a row that the user is adding */
+  expect(key) {
+    this.keep(key);
     this.#added = [key, ...this.#added].slice(0, this.#pageRows);
   }
 
@@ -131,10 +125,8 @@ export class RowPages {
       .filter((row) => isShown(row) && !isFound(row))
       .sort((a, b) => compareCells(cellOf(a, order.column), cellOf(b, order.column)) * (order.descending ? -1 : 1));
     const matches = [...rows.filter(isFound), ...others];
-    const wanted = matches.findIndex((row) => keyOf({ key }, row) === this.#wantedKey);
-    this.#wantedKey = null;
     const lastIndex = Math.max(0, Math.ceil(matches.length / this.#pageRows) - 1);
-    this.index = wanted >= 0 ? Math.floor(wanted / this.#pageRows) : Math.min(this.index, lastIndex);
+    this.index = Math.min(this.index, lastIndex);
     const shown = matches.slice(this.index * this.#pageRows, (this.index + 1) * this.#pageRows);
     const caption = this.#caption(shown.length, matches.length);
     return { version, key, columns, rows: shown, caption, hasNext: this.index < lastIndex, order };

@@ -263,15 +263,10 @@ class RowsTab {
    * @param {(version: number) => Promise<string>} report
    */
   async #insert(key, add, report = async (version) => `Added in version ${version}`) {
-    const focused = document.activeElement;
+    // The reply leaves Find, the page and the focus alone, since the user may have gone on.
+    this.#pages.expect(key);
     const version = await this.#write(`add ${brief(key)}`, add);
     if (!version) return false;
-    this.#find.value = "";
-    await this.#load(() => this.#pages.reveal(key));
-    // The user may have gone on to another cell, or to the next new row.
-    const { activeElement } = document;
-    if ([focused, document.body].includes(activeElement) && !(activeElement instanceof HTMLTextAreaElement))
-      this.#grid.focus(key);
     toast(await report(version));
     return true;
   }

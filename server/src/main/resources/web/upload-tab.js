@@ -6,7 +6,7 @@ import { button, element, fill, form } from "./dom.js";
 import { formatOf } from "./files.js";
 import { bytes } from "./format.js";
 import { guardAgainstLeaving } from "./leaving.js";
-import { isMostly, mayEndEdits, versionInName } from "./own-export.js";
+import { isMostly, mayHaveEdits, versionInName } from "./own-export.js";
 import { undoUpload } from "./restore.js";
 import { UploadOptions } from "./upload-options.js";
 import { uploadProblem } from "./upload-problem.js";
@@ -117,7 +117,7 @@ class FileUpload {
     fill(this.#stage, element("p", "muted", `Comparing the file with version ${version}…`));
     this.busy = this.#form.inert = true;
     const isAlike = await isMostly(this.#table, this.#file, format, version);
-    const isInDoubt = isAlike && (await mayEndEdits(this.#table, this.#file, format, version));
+    const isInDoubt = isAlike && (await mayHaveEdits(this.#table));
     this.busy = this.#form.inert = false;
     if (isInDoubt) this.#askIfExport(version);
     else if (isAlike) this.#startAsEdits();

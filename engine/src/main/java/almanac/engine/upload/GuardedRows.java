@@ -66,8 +66,10 @@ record GuardedRows(TableView version, TableView file) {
         if (shared != null) {
             String text = new String(shared, UTF_8);
             throw ErrorCode.DUPLICATE_KEY
-                    .because("The key \"" + text + "\" may stand for two rows, since an export for a spreadsheet writes \""
-                            + new String(key, UTF_8) + "\" like that too. Start from an exact export and keep both rows."
+                    .because("The key \"" + text
+                            + "\" may stand for two rows, since an export for a spreadsheet writes \""
+                            + new String(key, UTF_8)
+                            + "\" like that too. Start from an exact export and keep both rows."
                             + " To remove one, delete it in the table.")
                     .with("key", text);
         }
