@@ -1,6 +1,6 @@
 # A builder that was cut off from the store kept its tables' uploads
 
-Names: record-3
+Names: record-3, try5-2
 State: fixed
 
 ## Who found it
@@ -18,6 +18,9 @@ Only committers told the others whether they reached the store. A builder that a
 ## Fix
 
 Builders report it too. One that has been cut off for 2 s, while another has not, comes last for all of a builder's work, calls to it are given up, and another takes its accepted uploads over. That costs an upload no attempt. When all are cut off, nothing moves. A bucket is probed once calls to it have gone unanswered for a second, and counts as out of reach if that fails too.
+
+A second tester, also a model, found that an upload in one request still hung with S3, if it had been forwarded before the cut was noticed. The forwarding node now gives it up with 503 after 10 s, as for a silent builder.
+Only the tester's script shows that whole path. One that was sent straight to such a builder still waits for the bucket's timeout.
 
 A mark in the pointer service's map, as for a broken scratch disk, was not used: each of the five places that choose a builder would have had to heed it.
 

@@ -162,6 +162,11 @@ public final class Members {
         return isLive(node) || detours.wayTo(node) != null;
     }
 
+    /** Whether a request that is with this builder can be expected to end. */
+    public boolean isWorthWaitingFor(String builder) {
+        return isLive(builder) && !isCutOff(builder);
+    }
+
     /** Whether this builder answers, but lacks the store or the pointer service while another has both. */
     public boolean isCutOff(String builder) {
         return cutOffBuilders.contains(builder);

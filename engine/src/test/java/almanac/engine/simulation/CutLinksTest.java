@@ -68,6 +68,8 @@ class CutLinksTest {
                     assertThat(machine.engine.builderFor(TABLE)).isNotEqualTo(builder.id);
                     assertThat(machine.engine.node().members().ranked(Role.BUILD, "cleaner"))
                             .endsWith(builder.id);
+                    assertThat(machine.engine.node().members().isWorthWaitingFor(builder.id))
+                            .isFalse();
                 }
                 scene.cluster.objects.outOfReachOf.clear();
                 former.release();

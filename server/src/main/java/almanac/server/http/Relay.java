@@ -198,7 +198,7 @@ final class Relay {
 
     private void check() {
         flows.forEach(Flow::resumeIfDrained);
-        silentMillis = members.isLive(builder) ? 0 : silentMillis + CHECK_MILLIS;
+        silentMillis = members.isWorthWaitingFor(builder) ? 0 : silentMillis + CHECK_MILLIS;
         if (silentMillis > 0 && silentMillis >= patienceMillis()) {
             failForBuilder();
         }
