@@ -19,7 +19,7 @@ public final class Notes {
 
     static final long NO_AGREEMENT = -1;
 
-    private static final ValueAt NONE = ValueAt.of(new Value(Layer.Kind.INSERTS, new byte[2]));
+    static final ValueAt NONE = ValueAt.of(new Value(Layer.Kind.INSERTS, new byte[2]));
     private static final int CLASH = 1;
     private static final int AGREED = 2;
     private static final int HAS_BEFORE = 4;

@@ -34,9 +34,11 @@ public final class RebaseRule {
     private final ValueAt old = new ValueAt();
     private final ValueAt fresh = new ValueAt();
     private final ValueAt restored = new ValueAt();
+    private final ValueAt restoredNotes = new ValueAt();
     private final long[] oldCells;
     private final long[] freshCells;
     private final Notes known;
+    private final Notes knownToRestored;
     private final Note presumed = new Note();
 
     /** Has the previous file's value of a place as its value from before. */
@@ -72,6 +74,7 @@ public final class RebaseRule {
         sources = verdicts.sources;
         now = new Places(from.cellCount());
         known = new Notes(from.cellCount());
+        knownToRestored = new Notes(sources.length);
         oldCells = new long[from.cellCount()];
         freshCells = new long[sources.length];
         votes = new int[sources.length];
@@ -85,11 +88,19 @@ public final class RebaseRule {
         return new Verdicts(from, to, 0).keepsPositions;
     }
 
-    /** {@code restoredEntry} is the key's in the version that a restore brings back, if it has one. */
-    public void meet(ValueAt stored, ValueAt storedNotes, ValueAt oldRow, ValueAt freshRow, ValueAt restoredEntry) {
+    /** {@code restoredEntry} and {@code itsNotes} are the key's in the version that a restore brings back, if it has any. */
+    public void meet(
+            ValueAt stored,
+            ValueAt storedNotes,
+            ValueAt oldRow,
+            ValueAt freshRow,
+            ValueAt restoredEntry,
+            ValueAt itsNotes) {
         read(oldRow, old, oldCells);
         read(freshRow, fresh, freshCells);
         restored.moveTo(restoredEntry);
+        restoredNotes.moveTo(itsNotes);
+        knownToRestored.read(itsNotes);
         entry.moveTo(stored);
         EntryBytes.read(stored, old, now);
         known.read(storedNotes);
@@ -133,7 +144,12 @@ public final class RebaseRule {
 
     /** Whether a restore writes {@link #notes} over those that it brings back, since they would let a deletion settle. */
     public boolean outranksRestoredNotes() {
-        return terms.earlier() == Terms.Earlier.GIVE_WAY && notesDeletion && keyWasAbsent && fresh.isRow();
+        return terms.earlier() == Terms.Earlier.GIVE_WAY && notesDeletion && keyWasAbsent && freshHasKey();
+    }
+
+    /** The key's notes after a restore. They may be empty. */
+    public ValueAt notesAfterRestore() {
+        return outranksRestoredNotes() ? notes() : restoredNotes.exists() ? restoredNotes : Notes.NONE;
     }
 
     /** Whether they differ from those, which may be none. */
@@ -270,7 +286,7 @@ public final class RebaseRule {
         boolean repeats = known.deletedAt >= now.rowVersion;
         uploadsWithKey = repeats ? known.uploadsWithKey : 0;
         keyWasAbsent = known.deletedAt == now.version ? known.keyWasAbsent : !old.isRow() && !isOldErased;
-        if (keyWasAbsent && !fresh.isRow() && !repeats) {
+        if (keyWasAbsent && !freshHasKey() && !repeats) {
             notes[0].setBlank(now.version);
             agreeing[0] = true;
             boolean ends = terms.earlier() == Terms.Earlier.END || terms.earlier() == Terms.Earlier.GIVE_WAY;
@@ -294,6 +310,11 @@ public final class RebaseRule {
         return verdict;
     }
 
+    /** A file that comes back still counts as having the rows that a purge took out of it. */
+    private boolean freshHasKey() {
+        return fresh.isRow() || knownToRestored.erasedRow.isRow();
+    }
+
     private void endEarlierPlaces() {
         if (verdicts.row == Verdict.STAYS && now.rowEditedAt() <= terms.base()) {
             verdicts.row = Verdict.ENDS;
@@ -310,6 +331,9 @@ public final class RebaseRule {
         written.begin(now.version);
         if (notesDeletion) {
             written.addDeletion(uploadsWithKey, keyWasAbsent);
+        }
+        if (outranksRestoredNotes() && !fresh.isRow()) {
+            written.addErasedRow(knownToRestored.erasedRow.toValue().bytes());
         }
         kept = false;
         if (verdicts.row == Verdict.STAYS) {

@@ -42,7 +42,13 @@ class PurgedNotesTest {
         Terms terms = new Terms(3, Earlier.STAND, OnClash.EDIT, 100, 0);
         Presumptions after = Presumptions.NONE.agreeingThrough(3, 0);
         RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, terms, Presumptions.NONE, after);
-        rule.meet(ValueAt.of(entry.encode()), ValueAt.of(notes), row(old), row(fresh), ValueAt.of(null));
+        rule.meet(
+                ValueAt.of(entry.encode()),
+                ValueAt.of(notes),
+                row(old),
+                row(fresh),
+                ValueAt.of(null),
+                ValueAt.of(null));
         return rule;
     }
 

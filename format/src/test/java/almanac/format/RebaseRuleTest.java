@@ -55,7 +55,13 @@ class RebaseRuleTest {
         Fate upload(Row fresh, Presumptions next) {
             Terms terms = new Terms(version++, Earlier.STAND, OnClash.EDIT, SETTLE_MILLIS, nowMillis);
             RebaseRule rule = new RebaseRule(SCHEMA, SCHEMA, terms, presumed, next);
-            rule.meet(ValueAt.of(entry.encode()), ValueAt.of(notes), stored(file), stored(fresh), ValueAt.of(null));
+            rule.meet(
+                    ValueAt.of(entry.encode()),
+                    ValueAt.of(notes),
+                    stored(file),
+                    stored(fresh),
+                    ValueAt.of(null),
+                    ValueAt.of(null));
             file = fresh;
             presumed = next;
             entry = rule.entry().toValue().entry(2, file);
@@ -211,7 +217,13 @@ class RebaseRuleTest {
     /** Where neither file has the key. */
     private static RebaseRule met(Schema from, Schema to, Terms terms, Entry entry, Value restored) {
         RebaseRule rule = new RebaseRule(from, to, terms, Presumptions.NONE, Presumptions.NONE);
-        rule.meet(ValueAt.of(entry.encode()), ValueAt.of(null), stored(null), stored(null), ValueAt.of(restored));
+        rule.meet(
+                ValueAt.of(entry.encode()),
+                ValueAt.of(null),
+                stored(null),
+                stored(null),
+                ValueAt.of(restored),
+                ValueAt.of(null));
         return rule;
     }
 

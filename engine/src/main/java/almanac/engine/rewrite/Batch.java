@@ -15,16 +15,25 @@ final class Batch {
     /**
      * @param earlier the entries that an earlier round met
      * @param restored those of the version that a restore brings back
+     * @param restoredNotes that version's notes
      * @param old the previous file's rows, as far as they are in keyed files
      * @param fresh the same of the uploaded file
      */
-    record Found(Values entries, Values earlier, Values notes, Values restored, Values old, Values fresh) {}
+    record Found(
+            Values entries,
+            Values earlier,
+            Values notes,
+            Values restored,
+            Values restoredNotes,
+            Values old,
+            Values fresh) {}
 
     final KeyBatch keys;
     final ValueAt entry = new ValueAt();
     final ValueAt earlier = new ValueAt();
     final ValueAt notes = new ValueAt();
     final ValueAt restored = new ValueAt();
+    final ValueAt restoredNotes = new ValueAt();
     final ValueAt old = new ValueAt();
     final ValueAt fresh = new ValueAt();
 
@@ -70,6 +79,7 @@ final class Batch {
         found.earlier().show(index, earlier);
         found.notes().show(index, notes);
         found.restored().show(index, restored);
+        found.restoredNotes().show(index, restoredNotes);
         show(found.old(), oldRows, old);
         show(found.fresh(), freshRows, fresh);
         if (isDifference && !fresh.exists()) {
@@ -80,7 +90,7 @@ final class Batch {
 
     /** Has the rule meet the current key's entry. */
     RebaseRule meet(RebaseRule rule) {
-        rule.meet(entry, notes, old, fresh, restored);
+        rule.meet(entry, notes, old, fresh, restored, restoredNotes);
         return rule;
     }
 

@@ -112,13 +112,15 @@ final class Batches {
         var earlier = find(Run.layers(seen), slice, keys);
         var notes = find(Run.layers(table.base().notes()), slice, keys);
         var restored = find(Run.layers(replacement.carried()), slice, keys);
+        var restoredNotes = find(Run.layers(replacement.notes()), slice, keys);
         var old = find(table.base().file().layers(), slice, keys);
-        awaitEnd(CompletableFuture.allOf(earlier, notes, restored, old, fresh));
+        awaitEnd(CompletableFuture.allOf(earlier, notes, restored, restoredNotes, old, fresh));
         Batch.Found found = new Batch.Found(
                 entries.values(),
                 node.await(earlier),
                 node.await(notes),
                 node.await(restored),
+                node.await(restoredNotes),
                 node.await(old),
                 node.await(fresh));
         return new Batch(keys, found, replacement.changes() != null);

@@ -65,15 +65,23 @@ final class Meetings {
         count(rule, 1);
         boolean writesEntry = keepsRuns ? rule.changesEntry() : rule.holdsAnything();
         boolean writesNotes = writesNotes(rule, batch);
+        boolean outranks = rule.outranksRestoredNotes();
         boolean lists = rule.isCounted();
 
         // What an earlier round made of the key lies above the table's runs, so it must be hidden.
         if (corrects || batch.earlier.exists()) {
             ValueAt entry = corrects ? batch.entry : batch.earlier;
-            earlierRule.meet(entry, batch.notes, batch.old, corrects ? batch.old : batch.fresh, batch.restored);
+            earlierRule.meet(
+                    entry,
+                    batch.notes,
+                    batch.old,
+                    corrects ? batch.old : batch.fresh,
+                    batch.restored,
+                    batch.restoredNotes);
             count(earlierRule, -1);
             writesEntry |= !corrects || earlierRule.changesEntry();
             writesNotes |= writesNotes(earlierRule, batch);
+            outranks |= earlierRule.outranksRestoredNotes();
             lists |= earlierRule.isCounted();
         }
 
@@ -81,8 +89,8 @@ final class Meetings {
         if (givesWay ? rule.isRebased() : writesEntry) {
             add(edits, batch, rule.entry());
         }
-        if (givesWay ? rule.outranksRestoredNotes() : writesNotes) {
-            add(notes, batch, rule.notes());
+        if (givesWay ? outranks : writesNotes) {
+            add(notes, batch, givesWay ? rule.notesAfterRestore() : rule.notes());
         }
         if (lists) {
             listing.add(batch, rule);

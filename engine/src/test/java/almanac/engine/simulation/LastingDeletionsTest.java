@@ -7,6 +7,7 @@ import static almanac.engine.simulation.Scene.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
@@ -141,6 +142,26 @@ class LastingDeletionsTest {
             if (wasDeletedBefore) {
                 scene.delete("k1");
             }
+            UploadResult cut = scene.replace("", file(1, "1"));
+            scene.delete("k1");
+            scene.undo(cut);
+            scene.replace("", file(1, "1"));
+            scene.replace("", file(1, "1"));
+
+            scene.replace("", file(2, "1"));
+
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void deletionOfAnErasedKeyThatAnUndoneFileLackedNeverSettles() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            new ScriptedTable(scene).setSettleHours(0);
+            scene.delete("k1");
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("admin", "purge")));
             UploadResult cut = scene.replace("", file(1, "1"));
             scene.delete("k1");
             scene.undo(cut);

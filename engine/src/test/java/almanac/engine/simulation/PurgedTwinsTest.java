@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class PurgedTwinsTest {
     private static final int STEPS = 60;
+    private static final int UNDOS = 3;
     private static final List<String> KEYS =
             IntStream.range(0, 12).mapToObj(key -> "k" + key).toList();
 
@@ -39,7 +40,7 @@ class PurgedTwinsTest {
     void purgeChangesNoRowAndNothingThatAFileDoesToAnEdit(int seed) {
         List<String> kept = play(seed, false);
         List<String> purged = play(seed, true);
-        for (int step = 0; step < STEPS; step++) {
+        for (int step = 0; step < kept.size(); step++) {
             assertThat(purged.get(step))
                     .as("after%n%s", String.join("\n", kept.subList(Math.max(0, step - 6), step)))
                     .isEqualTo(kept.get(step));
@@ -55,6 +56,9 @@ class PurgedTwinsTest {
             scene.auditor.stop();
             Story story = new Story(scene, new Dice(seed), purges);
             IntStream.range(0, STEPS).forEach(_ -> seen.add(story.step() + "\n    " + story.state()));
+            for (int round = 0; round < UNDOS; round++) {
+                story.aroundAnUndo().forEach(step -> seen.add(step.get() + "\n    " + story.state()));
+            }
         });
         return seen;
     }
@@ -92,6 +96,24 @@ class PurgedTwinsTest {
                 case 9 -> settleAfter(dice.oneOf(0.0, 12.0));
                 default -> edit();
             };
+        }
+
+        /** Free steps seldom put edits between an upload and its undo, and then let them settle. */
+        List<Supplier<String>> aroundAnUndo() {
+            Supplier<String> fewKeys = () -> upload(changed(Map.of(), 0.2));
+            return List.of(
+                    () -> settleAfter(0),
+                    () -> upload(changed(Map.of(), 1)),
+                    this::edit,
+                    this::edit,
+                    this::purge,
+                    fewKeys,
+                    this::edit,
+                    this::edit,
+                    this::goBack,
+                    dice.<Supplier<String>>oneOf(this::purge, this::merge, fewKeys),
+                    fewKeys,
+                    fewKeys);
         }
 
         long version() {
@@ -145,7 +167,11 @@ class PurgedTwinsTest {
         /** The last file, an export or an older file, perhaps with changes. */
         String upload() {
             Map<String, String> like = dice.oneOf(files.getLast(), files.getLast(), rows(), dice.among(files));
-            files.add(changed(like, dice.oneOf(0.0, 0.0, 0.3)));
+            return upload(changed(like, dice.oneOf(0.0, 0.0, 0.3)));
+        }
+
+        String upload(Map<String, String> file) {
+            files.add(file);
             return send("", lines(files.getLast())) + " of " + files.getLast();
         }
 
