@@ -1,9 +1,11 @@
 package almanac.engine.upkeep;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
 import almanac.engine.task.Tasks;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. A pack is deleted only
- * once its bytes have been read back from the saved segment. Any other pack stays, and is swept with the segment,
+ * once its bytes have been read back from the saved segment. Any other pack that can be read stays, and is swept with the segment,
  * unless the {@link Eraser} needs it gone.
  */
 final class Folder {
@@ -83,6 +85,12 @@ final class Folder {
                 packs.put(listed.get(index), read(listed.get(index)));
             } catch (MissingObjectException _) {
                 // Either its put failed and no snapshot names it, or another cleaner has finished the job.
+            } catch (AlmanacException e) {
+                if (!Damage.isLoss(e) || segmentOf(claim) == null) {
+                    throw e;
+                }
+                // It was folded, and came back damaged. Nothing can mend it, and it would hold up the fold for good.
+                Listings.delete(node, List.of(listed.get(index)));
             }
         });
         return packs;

@@ -18,6 +18,7 @@ import almanac.engine.storage.ObjectNames;
 import almanac.format.Cells;
 import almanac.format.PurgedNotes;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +116,26 @@ class ErasedBytesTest {
             awaitDone(scene);
 
             assertThat(scene.cluster.objects.names("base/")).isNotEmpty().isEqualTo(kept);
+        });
+    }
+
+    /** Damage to a store node's log can take the mark of a pack's deletion along with some of its bytes. */
+    @Test
+    void foldedPackThatComesBackDamagedIsDeleted() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.put("kept", "a=1");
+            String pack = scene.cluster.objects.names(ObjectNames.PACKS).getLast();
+            byte[] content = scene.cluster.objects.saved(pack);
+            Supplier<List<String>> packs = () -> scene.cluster.objects.names(ObjectNames.PACKS);
+            scene.cluster.within(600_000, "it is folded", () -> !packs.get().contains(pack));
+
+            scene.cluster.objects.rot(pack);
+            scene.outside.await(scene.front.engine.node().store().put(pack, content, ObjectStore.Lane.BULK));
+
+            scene.cluster.within(600_000, "it is deleted", () -> !packs.get().contains(pack));
+            assertThat(scene.rows()).contains("kept,1");
         });
     }
 

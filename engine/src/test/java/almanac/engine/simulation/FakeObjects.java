@@ -93,8 +93,12 @@ final class FakeObjects {
 
     /** Gives a file that is an object of its own a bad block in its middle, which only a read of that block finds. */
     void rot(FileRef file) {
+        rot(ObjectNames.of((Address.Stored) file.address()));
+    }
+
+    void rot(String name) {
         world.hasDamage = true;
-        rotten.add(ObjectNames.of((Address.Stored) file.address()));
+        rotten.add(name);
     }
 
     /** The processes whose probes of the store go unanswered. */
