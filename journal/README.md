@@ -101,4 +101,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Does the code match its libraries?](library-review.md)
 - [A review of the code's design](design-review.md)
 - [The benchmark's generator and model](benchmarks.md)
+- [What the fixes cost the main job](cost-of-the-fixes.md)
 - [Making CI use a large machine](ci-time.md)

@@ -26,3 +26,4 @@ One more small state file while the command runs.
 ## Test
 
 `UploadTest.aLostReplyToAnUnsentFileIsSettledByTheSameCommand`.
+The tester's script now says UNSURE, since it also mutes the request that opens the upload. A copy that mutes only the commit by digest is WRONG on 473963f and RIGHT here. Nobody independent has checked that copy.
