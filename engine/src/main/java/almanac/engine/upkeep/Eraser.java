@@ -1,6 +1,7 @@
 package almanac.engine.upkeep;
 
 import almanac.engine.Cbor;
+import almanac.engine.ErrorCode;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Horizon;
@@ -25,6 +26,7 @@ import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * Carries out {@link Erasure}s. A purged table's runs are deleted. A segment holds other tables' history too, so it is
@@ -259,7 +261,12 @@ final class Eraser {
         if (!labels.containsKey(owner) && objects.getLast().name().equals(Label.nameOf(owner))) {
             byte[] bytes = read(objects.getLast());
             if (bytes != null) {
-                labels.put(owner, Cbor.decode(bytes, 0, Label.class));
+                try {
+                    labels.put(owner, Cbor.decode(bytes, 0, Label.class));
+                } catch (JacksonException _) {
+                    // Each of an upload's attempts saves one, so it may have grown since it was listed.
+                    throw ErrorCode.UNAVAILABLE.because(Label.nameOf(owner) + " is not as it was listed.");
+                }
             }
         }
         return labels.get(owner);
