@@ -15,7 +15,7 @@ Each pair was read against the code.
 |---|---|
 | 1. `base` | It ends only the edits that the file contradicts. The OpenAPI file was wrong |
 | 2. Limits and keys | They take a key. docs/quotas.md was wrong |
-| 3. 404 | A lookup without a token may be behind about a table as about a row, and is labelled. Anything else makes sure, or gets 503 |
+| 3. 404 | A node that can't tell never says 404. The contract has one exception, and BUGS.md says to leave it (reads-12): a lookup without a token is answered from what the node knows, and is labelled |
 | 4. Edits without copies | Puts and deletes go on. Patches and conditions wait, which is [an open bug](patch-waits-for-an-index.md). Without builders, edits wait at 48 runs |
 | 5. Edits that end by themselves | The stronger sentence was made true: no deletion is forgotten |
 | 6. A `read` token | Every `GET` that isn't marked as the admin's. A `write` token may purge |

@@ -28,7 +28,10 @@ Three ways round it were looked at:
 - Reading "what was there before" as the last other value that any file had. This was not built. It needs a second value for every cell and dropped row that nobody holds, kept for good and through purges.
   It also changes the rule: a cell that went from 12.00 to 9.99 a year ago, and was put with its row, would clash with 12.00 where it must settle.
 
-docs/promises.md said that one odd file never costs an edit. It now says so only of edits that were saved before that file came, and describes this case.
+A fourth was reasoned through later: hold such a place for `settle_hours` only if the table's file changed at all within those hours. That passes the worked history. But the files F, G, G and H, with
+a put after the first G, would then clash where the rule settles, so it trades this loss for a wrong row.
+
+For a while docs/promises.md limited its promise to edits saved before the odd file. That was no fix. The promise is back in full, and names this bug.
 
 ## Cost
 
