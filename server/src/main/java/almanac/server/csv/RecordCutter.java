@@ -6,9 +6,9 @@ import java.util.List;
 
 /**
  * Cuts text into chunks of whole records without parsing it. Whether a line break is inside quotes follows from the
- * runs of quotes before it, read backward. An even run changes nothing. An odd run at the start of a line or after a
- * separator flips the state. Any other odd run closes a cell or is stray text, so the state after it is "outside"
- * whatever came before, and the search ends there.
+ * runs of quotes before it, read backward. An even run changes nothing. An odd run at the start of a line, also behind
+ * a byte-order mark, or after a separator flips the state. Any other odd run closes a cell or is stray text, so the state
+ * after it is "outside" whatever came before, and the search ends there.
  */
 public final class RecordCutter {
     /** Shorter slices are gathered by copying, and longer ones passed on as they are. */
@@ -31,8 +31,8 @@ public final class RecordCutter {
 
     public RecordCutter(Header header) {
         separator = header.separator();
-        rewriter = new Rewriter(header.syntax(), Character.toString(separator));
         reportLines = header.reportLines();
+        rewriter = new Rewriter(header.syntax(), Character.toString(separator), reportLines);
     }
 
     /** Takes the file's next text, in its own syntax. The chunks are RFC 4180. */
@@ -99,6 +99,10 @@ public final class RecordCutter {
 
     /** Removes everything, as at the end of the file. */
     public List<Slice> takeAll() {
+        if (overflowed()) {
+            // Callers read no further. No row ends in a NUL, so they can't take this for the whole file.
+            rest.raw(new byte[1], 0, 1);
+        }
         keep(new Slice(rest.array(), 0, rest.size()));
         rest = new Encoder();
         return take();
@@ -155,7 +159,7 @@ public final class RecordCutter {
     }
 
     private boolean startsCell(byte[] text, int from, int at) {
-        return at == from || text[at - 1] == separator || isLineBreak(text[at - 1]);
+        return at == from || text[at - 1] == separator || isLineBreak(text[at - 1]) || reportLines.isJustBehindMark(text, from, at);
     }
 
     private static int startOfRun(byte[] text, int from, int end) {

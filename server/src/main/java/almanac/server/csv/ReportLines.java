@@ -145,6 +145,14 @@ final class ReportLines {
         return !keeps && startsWith(text, at, end, MARK);
     }
 
+    /** Whether such a mark is all that its line has before {@code at}, so that a quote there opens a shard's header. */
+    boolean isJustBehindMark(byte[] text, int lineStart, int at) {
+        int mark = at - MARK.length;
+        return mark >= lineStart
+                && isMarkAt(text, mark, at)
+                && (mark == lineStart || RecordCutter.isLineBreak(text[mark - 1]));
+    }
+
     /** Rules out most rows by their first eight bytes. */
     boolean mayStartAt(byte[] text, int at) {
         long start = Words.get(text, at);

@@ -1,6 +1,7 @@
 package almanac.server.csv;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites text of another {@link Syntax} as RFC 4180, line for line, so that the code after it knows only one. Flaws
@@ -21,6 +22,7 @@ final class Rewriter {
     }
 
     private final Syntax syntax;
+    private final @Nullable ReportLines reportLines;
     private final boolean needed;
     /** The separators and the line breaks. */
     private final boolean[] endsCell = new boolean[256];
@@ -36,11 +38,14 @@ final class Rewriter {
     private byte[] cell = new byte[64];
     private int cellBytes;
     private boolean cellNeedsQuotes;
+    private boolean cellIsFirst = true;
     private byte[] out = Slice.EMPTY.array();
     private int outBytes;
 
-    Rewriter(Syntax syntax, String separators) {
+    /** @param reportLines null until the header is known */
+    Rewriter(Syntax syntax, String separators, @Nullable ReportLines reportLines) {
         this.syntax = syntax;
+        this.reportLines = reportLines;
         needed = !syntax.equals(Syntax.RFC_4180);
         (separators + "\r\n").chars().forEach(end -> endsCell[end] = true);
     }
@@ -69,7 +74,8 @@ final class Rewriter {
             case LINE_START -> atLineStart(next);
             case COMMENT -> inComment(next);
             case CELL_START -> atCellStart(next);
-            case PLAIN, QUOTED -> inCell(next);
+            case PLAIN -> inPlainCell(next);
+            case QUOTED -> inCell(next);
             case QUOTE, CLOSED -> afterQuote(next);
             case FLAWED -> write(next);
         }
@@ -114,6 +120,24 @@ final class Rewriter {
             state = State.PLAIN;
             inCell(next);
         }
+    }
+
+    /** A shard's byte-order mark is no part of its header's first cell. */
+    private void inPlainCell(byte next) {
+        if (next == '"' && syntax.quotes() && isBehindMark()) {
+            writeOpenCell();
+            atCellStart(next);
+        } else {
+            inCell(next);
+        }
+    }
+
+    private boolean isBehindMark() {
+        return cellIsFirst
+                && !afterBackslash
+                && !cellNeedsQuotes
+                && reportLines != null
+                && reportLines.isJustBehindMark(cell, 0, cellBytes);
     }
 
     private void inCell(byte next) {
@@ -192,6 +216,7 @@ final class Rewriter {
         write(end);
         endsInCarriageReturn = end == '\r';
         paddedSince = false;
+        cellIsFirst = RecordCutter.isLineBreak(end);
         state = RecordCutter.isLineBreak(end) ? State.LINE_START : State.CELL_START;
     }
 

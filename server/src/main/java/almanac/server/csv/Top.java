@@ -26,7 +26,7 @@ record Top(Slice text, int line, boolean endsFile) {
     /** The first rows that aren't blank, as RFC 4180. Null if more text is needed and {@code mayWait}. */
     @Nullable
     List<TopRow> sample(Syntax syntax, String separators, boolean mayWait) {
-        Slice rest = new Rewriter(syntax, separators).rewrite(text, endsFile);
+        Slice rest = new Rewriter(syntax, separators, null).rewrite(text, endsFile);
         List<TopRow> rows = new ArrayList<>();
         int next = line;
         while (rows.size() < SAMPLE_ROWS) {

@@ -20,6 +20,7 @@ import almanac.server.http.CsvRequest;
 import almanac.server.parse.Uploads.Table;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -263,6 +264,36 @@ class CsvLayoutsTest {
         String top = "\uFEFF\"item\ncode\",price\r\n";
         byte[] joined = (top + "a,1\r\n" + top + "b,2\r\n").getBytes(UTF_8);
         assertThat(read(joined, "", 1000)).isEqualTo(read((top + "a,1\r\nb,2\r\n").getBytes(UTF_8), "", 1000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"item\n", "item,", "item\ncode"})
+    void quoteBehindALaterMarkOpensItsCellWhereverTheFileIsCut(String name) {
+        String top = "\uFEFF\"" + name + "\",price\r\n";
+        String before = rowsOf("a", 3000) + "\"two\nlines\",1\r\n";
+        String after = rowsOf("b", 3000) + "c, 1 \r\n\"more\nlines\",1\r\n";
+        for (String options : List.of("trim=false", "trim=true")) {
+            Table expected = read((top + before + after).getBytes(UTF_8), options, 1 << 20);
+            for (int pieceBytes : List.of(7, 40_000, before.length() + top.length() + 12)) {
+                assertThat(read((top + before + top + after).getBytes(UTF_8), options, pieceBytes))
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    @Test
+    void rowsFarBelowSuchAQuoteAreNotLeftOut() {
+        String top = "\uFEFF\"item\n\",price\r\n";
+        String rows = rowsOf("b", 50_000);
+        assertThat(read((top + "a,1\r\n" + top + rows).getBytes(UTF_8), "", 64 << 10)
+                        .equals(read((top + "a,1\r\n" + rows).getBytes(UTF_8), "", 64 << 10)))
+                .isTrue();
+    }
+
+    private static String rowsOf(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(row -> prefix + row + "," + "9".repeat(60) + "\r\n")
+                .collect(Collectors.joining());
     }
 
     @Test
