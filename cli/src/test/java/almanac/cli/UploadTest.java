@@ -164,6 +164,20 @@ class UploadTest {
     }
 
     @Test
+    void buildThatDiffersOnlyInALibrarysBytesSkipsNoPartEither() throws Exception {
+        almanac.write("repacked.csv", FILE);
+        Files.setLastModifiedTime(almanac.write("lib/almanac-server.jar", "one"), FileTime.fromMillis(0));
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = interrupt(valve, "acme/repacked repacked.csv");
+            Files.setLastModifiedTime(almanac.write("lib/almanac-server.jar", "two"), FileTime.fromMillis(0));
+
+            valve.open();
+            assertThat(almanac.ok(upload).json().required("rows").asLong()).isEqualTo(ROWS);
+            assertThat(valve.parts()).contains(1, 2, 3, 4, 5);
+        }
+    }
+
+    @Test
     void anInterruptedRunsCommitCountsOnlyUntilTheTableIsReplaced() throws Exception {
         almanac.write("stale.csv", FILE);
         Table table = cluster.client().table("acme/stale");

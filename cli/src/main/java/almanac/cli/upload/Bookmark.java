@@ -7,7 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
 
 /**
  * Remembers the idempotency key of an unfinished upload. That is all a later run needs: the key leads to the same upload,
@@ -18,11 +21,22 @@ record Bookmark(Path file) {
     private static final StateFolder STATE = StateFolder.of("uploads-1", Duration.ofDays(7));
 
     /** @param request everything that must be the same for the earlier parts to count */
-    static Bookmark of(String request) {
-        // Another build may cut the file elsewhere, and the rows between its cuts and the saved parts' would be in no
-        // part.
-        File program = new File(System.getProperty("java.class.path"));
-        return new Bookmark(STATE.fileFor(request + program + program.lastModified()));
+    static Bookmark of(String request) throws IOException {
+        return new Bookmark(STATE.fileFor(request + build()));
+    }
+
+    /**
+     * Another build may cut the file elsewhere, and the rows between its cuts and the saved parts' would be in no part.
+     * Images and packages may give all builds the same path and times. The jars' manifests name the libraries' versions.
+     */
+    private static String build() throws IOException {
+        File program = new File(System.getProperty("java.class.path")).getAbsoluteFile();
+        File[] jars = program.getParentFile().listFiles((_, name) -> name.matches("almanac-.*\\.jar"));
+        CRC32C content = new CRC32C();
+        for (File jar : new TreeSet<>(jars == null ? List.of() : List.of(jars))) {
+            content.update(Files.readAllBytes(jar.toPath()));
+        }
+        return List.of(program, program.lastModified(), content.getValue(), Runtime.version()).toString();
     }
 
     Optional<String> key() throws IOException {
