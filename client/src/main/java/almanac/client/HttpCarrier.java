@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class HttpCarrier implements Carrier {
 
         final List<Future<?>> timers = new ArrayList<>();
         int open;
+        boolean isThrottled;
         boolean hasEnded;
 
         void end() {
@@ -124,7 +126,7 @@ final class HttpCarrier implements Carrier {
         batch.open++;
         if (batch.tried.size() < MOST_ATTEMPTS) {
             Runnable repeat = () -> {
-                if (awaited.contains(batch)) {
+                if (awaited.contains(batch) && !batch.isThrottled) {
                     node.suspect();
                     attempt(batch, call);
                 }
@@ -168,6 +170,12 @@ final class HttpCarrier implements Carrier {
             // Another of its requests may yet succeed.
             return;
         }
+        if (batch.open > 0 && response != null && isThrottled(batch, response)) {
+            // The repeat itself may be what the tenant has no room for.
+            batch.isThrottled = true;
+            deliverRows(batch, response);
+            return;
+        }
         awaited.remove(batch);
         batch.end();
         if (response == null || isUnanswered) {
@@ -176,15 +184,16 @@ final class HttpCarrier implements Carrier {
             batch.lookups.forEach(lookup -> lane.failed(this, lookup, none));
             return;
         }
+        deliverRows(batch, response);
         for (int index = 0; index < batch.lookups.size(); index++) {
             PendingLookup lookup = batch.lookups.get(index);
-            JsonTree result =
-                    response.isSuccess() ? response.json().path("results").path(index) : response.json();
+            JsonTree result = resultAt(response, index);
+            if (hasRows(result, lookup)) {
+                continue;
+            }
             Problem problem =
                     response.foreign() ? Problem.noReply(response.problem().message()) : new Problem(0, result);
-            if (result.path("rows").size() == lookup.keys) {
-                lane.found(this, lookup, Rows.of(new LookupReply(result)));
-            } else if (problem.code().equals("too_large") && batch.lookups.size() > 1) {
+            if (problem.code().equals("too_large") && batch.lookups.size() > 1) {
                 lookup.company = lookup;
                 lookup.asked.remove(TARGET);
                 lane.stopCountingOn(this, lookup);
@@ -192,6 +201,29 @@ final class HttpCarrier implements Carrier {
                 lane.failed(this, lookup, problem);
             }
         }
+    }
+
+    private void deliverRows(Batch batch, Response response) {
+        for (int index = 0; index < batch.lookups.size(); index++) {
+            PendingLookup lookup = batch.lookups.get(index);
+            JsonTree result = resultAt(response, index);
+            if (hasRows(result, lookup)) {
+                lane.found(this, lookup, Rows.of(new LookupReply(result)));
+            }
+        }
+    }
+
+    private static JsonTree resultAt(Response response, int index) {
+        return response.isSuccess() ? response.json().path("results").path(index) : response.json();
+    }
+
+    private static boolean hasRows(JsonTree result, PendingLookup lookup) {
+        return result.path("rows").size() == lookup.keys;
+    }
+
+    private static boolean isThrottled(Batch batch, Response response) {
+        return IntStream.range(0, batch.lookups.size())
+                .anyMatch(index -> new Problem(0, resultAt(response, index)).code().equals("too_many_requests"));
     }
 
     /** Hands back all that is unanswered. */
