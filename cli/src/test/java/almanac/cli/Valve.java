@@ -25,6 +25,7 @@ final class Valve implements AutoCloseable {
     private volatile Runnable beforeEdits = () -> {};
     private volatile int swallowedPart;
     private volatile boolean used;
+    private volatile boolean isCut;
     private volatile Pattern unanswered = NOTHING;
     private final Set<Socket> toHangUp = ConcurrentHashMap.newKeySet();
 
@@ -44,7 +45,16 @@ final class Valve implements AutoCloseable {
     }
 
     String url() {
-        return "http://127.0.0.1:" + listener.getLocalPort();
+        return "http://127.0.0.1:" + port();
+    }
+
+    int port() {
+        return listener.getLocalPort();
+    }
+
+    /** From here on nothing passes. */
+    void cut() {
+        isCut = true;
     }
 
     void shutAtPart(int part) {
@@ -93,7 +103,7 @@ final class Valve implements AutoCloseable {
             for (int length; (length = input.read(buffer)) > 0; ) {
                 used = true;
                 String text = new String(buffer, 0, length, ISO_8859_1);
-                if (toHangUp.contains(to)) {
+                if (isCut || toHangUp.contains(to)) {
                     return;
                 }
                 if (unanswered.matcher(text).find()) {

@@ -160,10 +160,10 @@ final class Merges {
         return done;
     }
 
-    /** With no builder alive, this node does the work itself rather than let edits stall. */
+    /** With no builder fit for it, this node does the work itself rather than let edits stall. */
     private String worker() {
         return node.members().ranked(Role.BUILD, "merge " + name).stream()
-                .filter(node.members()::isLive)
+                .filter(node.members()::isWorthWaitingFor)
                 .min(Comparator.comparing(builder -> builder.equals(failed)))
                 .orElse(node.id());
     }

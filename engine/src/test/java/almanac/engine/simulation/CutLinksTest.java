@@ -82,6 +82,39 @@ class CutLinksTest {
     }
 
     @Test
+    void mergesAvoidACutOffBuilderThoughOneHasFailedAtTheOther() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(1, "1"));
+            scene.outside.sleep(SETTLED_MILLIS);
+            List<String> workers = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("Merge")) {
+                    workers.add(message.to());
+                }
+            });
+            Runnable editUntilAMerge = () -> {
+                for (workers.clear(); workers.isEmpty(); ) {
+                    scene.put("k" + scene.ledger.now().version(), "a=" + "x".repeat(40));
+                }
+            };
+            Network.Hold merges = scene.network.holdRequests(starting("Merge"));
+            editUntilAMerge.run();
+            merges.stop();
+            Machine sound = scene.cluster.machine(workers.getFirst());
+            sound.life.pause(3000);
+            scene.outside.sleep(6000);
+            scene.cluster.with(Role.BUILD).stream()
+                    .filter(other -> !other.equals(sound))
+                    .forEach(other -> scene.cluster.objects.outOfReachOf.add(other.life));
+            scene.outside.sleep(5000);
+
+            editUntilAMerge.run();
+            assertThat(workers).containsOnly(sound.id);
+            scene.cluster.objects.outOfReachOf.clear();
+        });
+    }
+
+    @Test
     void uploadStaysWhereItIsWhileNoBuilderReachesTheStore() {
         Scene.large(scene -> {
             scene.outside.sleep(SETTLED_MILLIS);

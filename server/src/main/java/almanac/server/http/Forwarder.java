@@ -44,7 +44,10 @@ final class Forwarder {
 
     /** {@code here} answers the request if this node turns out to be the builder. */
     CompletableFuture<Reply> toBuilder(Exchange exchange, Supplier<CompletableFuture<Reply>> here) {
-        return forward(exchange, _ -> engine.builderFor(exchange.table()), here);
+        Supplier<CompletableFuture<Reply>> watched = exchange.entry().route().isRead()
+                ? here
+                : () -> CutOffWatch.over(here.get(), exchange, engine.node().members(), engine.node().id());
+        return forward(exchange, _ -> engine.builderFor(exchange.table()), watched);
     }
 
     /** For a node that only serves. Each attempt goes to the next node. */

@@ -29,7 +29,7 @@ import java.util.function.BooleanSupplier;
  * is cut on the other, never ended as if whole. The reply arrives on the forwarder's event loop, and all else on the exchange's.
  */
 final class Relay {
-    private static final long CHECK_MILLIS = 250;
+    static final long CHECK_MILLIS = 250;
 
     /*
      * How long a builder may seem down while nothing moves. One that has died closes the connection, so a silent one may
@@ -38,7 +38,7 @@ final class Relay {
      */
     private static final long MOVE_MILLIS = 1500;
 
-    private static final long GIVE_UP_MILLIS = 10_000;
+    static final long GIVE_UP_MILLIS = 10_000;
     private static final long GIVE_UP_LAST_MILLIS = 60_000;
 
     /** The builder has failed a read before any reply, so that it may be sent again. */
