@@ -1,6 +1,6 @@
 # A pointer leader that the committers couldn't reach stopped all writes
 
-Names: the suspected hang of a leader that was cut off from the committers
+Names: the suspected hang of a leader that was cut off from the committers; links-5
 State: fixed
 
 ## Who found it
@@ -19,6 +19,8 @@ The leader still reached its followers, so no other was elected, and nodes calle
 
 A member that doesn't answer is asked through a follower. If it leads, swaps and the feed go that way, and the direct way is tried each second. The follower passes on the caller's era and not its own, so the leader checks the caller as before.
 
+At first only one follower was asked. If that one followed the leader but couldn't call its pointer port, the node stayed cut off. Each failure now moves on to the next follower. A follower that is cut from the leader altogether was never in the way, since it stops being ready.
+
 Having the leader step down was dropped: nodes that each miss another member would pass the lead round for ever.
 
 ## Cost
@@ -27,4 +29,4 @@ A new call between nodes, and one more hop during a cut.
 
 ## Test
 
-`PointerChangesTest.nodeThatCannotReachTheLeaderSwapsAndFollowsThroughAFollower`, which failed before the fix, and the fault `lone-leader` of `bin/check-hosts`.
+`PointerChangesTest.nodeThatCannotReachTheLeaderSwapsAndFollowsThroughAFollower` and `followerThatCannotCallTheLeaderEitherIsPassedOver`, which failed before their fixes, and the fault `lone-leader` of `bin/check-hosts`.

@@ -66,6 +66,8 @@ final class LeaderRoute {
     private final Set<NodeConfig> followers = new LinkedHashSet<>();
     /** Those that have failed to answer since the last tick. */
     private final Set<NodeConfig> silent = new LinkedHashSet<>();
+    /** By member. A follower may not reach it either, so each failure moves on to the next, and one that works is kept. */
+    private final Map<String, Integer> failedWays = new HashMap<>();
     /** Voters that this node's cluster.json doesn't list, as others have named them. */
     private final Map<String, NodeConfig> unlisted = new HashMap<>();
 
@@ -170,6 +172,8 @@ final class LeaderRoute {
                         beingAsked.remove(path);
                         if (path.way() == null) {
                             noteDirectAnswer(path.member(), answer.result());
+                        } else if (answer.failed()) {
+                            failedWays.merge(path.member().id(), 1, Integer::sum);
                         }
                     })
                     .onSuccess(report -> consider(path, report));
@@ -192,7 +196,12 @@ final class LeaderRoute {
             List<NodeConfig> unanswered = List.copyOf(silent);
             silent.clear();
             followers.retainAll(members.get());
-            followers.stream().findFirst().ifPresent(way -> unanswered.forEach(member -> askOn(new Path(member, way))));
+            List<NodeConfig> ways = List.copyOf(followers);
+            if (!ways.isEmpty()) {
+                for (NodeConfig member : unanswered) {
+                    askOn(new Path(member, ways.get(Math.floorMod(failedWays.getOrDefault(member.id(), 0), ways.size()))));
+                }
+            }
         }
     }
 

@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -97,22 +98,8 @@ class PointerChangesTest {
     void nodeThatCannotReachTheLeaderSwapsAndFollowsThroughAFollower() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
                 ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            NodeConfig leader = group.node(group.leader());
-            NodeConfig outOfReach = new NodeConfig(
-                    leader.id(),
-                    leader.roles(),
-                    leader.url(),
-                    leader.dir(),
-                    null,
-                    null,
-                    null,
-                    silent.getLocalPort(),
-                    leader.raftPort());
-            List<NodeConfig> nodes = group.cluster.nodes().stream()
-                    .map(node -> node.equals(leader) ? outOfReach : node)
-                    .toList();
-            try (RemotePointerStore cutOff =
-                    new RemotePointerStore(new ClusterConfig(folder, nodes, group.cluster.settings()), group.network)) {
+            ClusterConfig withoutLeader = withLeaderAt(group, group.leader(), silent.getLocalPort());
+            try (RemotePointerStore cutOff = new RemotePointerStore(withoutLeader, group.network)) {
                 await("a barrier passes", () -> cutOff.barrier().join() > 0);
                 long before = cutOff.barrier().join();
 
@@ -126,6 +113,39 @@ class PointerChangesTest {
             }
             assertThat(group.read()).containsEntry("key", "saved");
         }
+    }
+
+    @Test
+    void followerThatCannotCallTheLeaderEitherIsPassedOver() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            int leader = group.leader();
+            ClusterConfig withoutLeader = withLeaderAt(group, leader, silent.getLocalPort());
+            try (RemotePointerStore cutOff = new RemotePointerStore(withoutLeader, group.network)) {
+                for (int follower : List.of((leader + 1) % 3, (leader + 2) % 3)) {
+                    group.service(follower).learn(withoutLeader);
+                    await("a barrier passes", () -> {
+                        // Others' writes go on. A follower that applied nothing would start anew, and lose its place.
+                        CompletableFuture<Long> barrier = cutOff.barrier();
+                        while (!barrier.isDone()) {
+                            group.store.barrier().join();
+                        }
+                        return barrier.join() > 0;
+                    });
+                    group.service(follower).learn(group.cluster);
+                }
+            }
+        }
+    }
+
+    private static ClusterConfig withLeaderAt(PointerGroup group, int member, int pointerPort) {
+        NodeConfig leader = group.node(member);
+        NodeConfig moved = new NodeConfig(
+                leader.id(), leader.roles(), leader.url(), leader.dir(), null, null, null, pointerPort, leader.raftPort());
+        List<NodeConfig> nodes = group.cluster.nodes().stream()
+                .map(node -> node.equals(leader) ? moved : node)
+                .toList();
+        return new ClusterConfig(group.cluster.folder(), nodes, group.cluster.settings());
     }
 
     @Test
