@@ -20,7 +20,7 @@ With one store node, one EIO ended an accepted upload with `table_damaged`. A dr
 A read is tried three times. If the disk still gives an error, the copy is marked for repair as before, but the answer is the new `UNREADABLE`, which proves nothing, so callers get 503.
 The node rereads the object once a round, and says `CORRUPT` only after 60 failed rounds. A bad checksum, and a file that is gone or cut short, are damage at once. Three tries alone would not outlast a burst.
 
-A node that reconciles no longer passes over a small object that its peer can't read just now. That was read in the code, and has no test.
+A node that reconciles no longer passes over a small object that its peer can't read just now. That was read in the code.
 
 ## Cost
 
@@ -29,4 +29,4 @@ Errors that last over a minute and then pass are still taken for damage meanwhil
 
 ## Test
 
-`StoreDiskFaultTest.readErrorsThatPassAreNoLoss`, `readErrorsThatLastAreALossUntilTheyEnd` and `LogFailureTest.oneReadErrorIsNotNoticed`.
+`StoreDiskFaultTest.readErrorsThatPassAreNoLoss`, `readErrorsThatLastAreALossUntilTheyEnd` and `LogFailureTest.oneReadErrorIsNotNoticed`. `StoreDiskFaultTest.reconcilingWaitsForASmallObjectThatThePeerCannotReadJustNow` fails without the wait.

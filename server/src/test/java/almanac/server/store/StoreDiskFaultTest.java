@@ -118,6 +118,28 @@ class StoreDiskFaultTest extends StoreScenario {
         assertContents();
     }
 
+    @Test
+    void reconcilingWaitsForASmallObjectThatThePeerCannotReadJustNow() throws IOException {
+        start(2, Map.of("store_repair_millis", "60000"));
+        cluster.stop(1);
+        byte[] content = contentOf("small", 100);
+        ByteBuffer sealed = ByteBuffer.allocate(1000)
+                .put(Seal.prefixOf("small", content, 1))
+                .put(content)
+                .flip();
+        Path aside = Files.write(folder.resolve("aside"), Arrays.copyOf(sealed.array(), sealed.limit()));
+        // A folder opens as a file does, and fails every read.
+        Path file = Files.createSymbolicLink(folder.resolve("small"), folder);
+        cluster.node(0).catalog().add(new Stored.InFile(Seal.verified("small", sealed), file), _ -> true);
+
+        cluster.start(1);
+        await("a read has failed", () -> cluster.status(0, "corrupt_objects_found") > 0);
+        Files.move(aside, file, StandardCopyOption.ATOMIC_MOVE);
+        await("the node has reconciled", cluster.node(1)::isReady);
+
+        assertThat(cluster.sealsAt(1, "small")).hasSize(1);
+    }
+
     private boolean readsAsLost(String name) {
         return cluster.client()
                 .get(name, 0, 1, PROMPT)
