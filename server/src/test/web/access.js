@@ -90,6 +90,26 @@ export function access() {
     await see("no longer takes your token");
     assert.equal(await page.getByRole("gridcell").count(), 0);
     assert.ok(!(await stored()).includes(token));
+    assert.equal(await page.getByText("cut short").count(), 0);
+  });
+
+  it("says that an edit's outcome isn't known if its token is revoked before the reply", async () => {
+    const { id, token } = await cluster.call("POST", `${TENANT}/tokens`, { access: "write" });
+    await openTable(HOSTS, token);
+    await page.route(
+      /\/row\?key=web-1$/,
+      async (route) => {
+        await route.fetch();
+        await cluster.call("DELETE", `${TENANT}/tokens/${id}`);
+        await route.abort();
+      },
+      { times: 1 },
+    );
+    await typeInto("gold", "tin");
+    await press("Enter");
+    await see("no longer takes your token");
+    assert.ok((await storedRows()).includes("web-1,core,tin"));
+    assert.match(await page.locator("main").innerText(), /cut short. It isn't known whether/);
   });
 
   it("purges a table and deletes a tenant, once their names are typed", async () => {

@@ -16,6 +16,8 @@ export function guardAgainstLeaving(work) {
   return work.finally(() => unfinished--);
 }
 
+export const hasWorkUnderWay = () => unfinished > 0;
+
 /**
  * Has the user asked before they leave, while the element is on the page and holds typed text.
  * @param {HTMLElement} holder

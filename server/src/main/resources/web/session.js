@@ -1,11 +1,12 @@
 // The token and what it may do. Signing out ends the sessions of all the browser's tabs.
 
-import { leaveFreely } from "./leaving.js";
+import { hasWorkUnderWay, leaveFreely } from "./leaving.js";
 
 const TOKEN_ITEM = "almanac.token";
 /** All tabs share its value until one signs out. Each keeps a copy, so even a tab that was asleep then can tell. */
 const VISIT_ITEM = "almanac.visit";
 const NOTICE_ITEM = "almanac.notice";
+const CUT_SHORT = "Work under way was cut short. It isn't known whether it was saved. Look before you try again.";
 
 const isSameVisit = () => {
   const visit = sessionStorage.getItem(VISIT_ITEM);
@@ -67,7 +68,7 @@ export function signOut() {
 export function endSession(notice) {
   if (!session.grant) return;
   forgetToken();
-  if (notice) sessionStorage.setItem(NOTICE_ITEM, notice);
+  if (notice) sessionStorage.setItem(NOTICE_ITEM, hasWorkUnderWay() ? `${notice} ${CUT_SHORT}` : notice);
   session.token = "";
   session.grant = null;
   document.body.replaceChildren();
