@@ -89,9 +89,10 @@ class CutOffBuilderTest {
         Socket socket = new Socket(node.getHost(), node.getPort());
         socket.setSoTimeout(300_000);
         socket.getOutputStream()
-                .write(("POST /v1/tenants/acme/tables/prices/replace HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer "
-                                + token + "\r\nExpect: 100-continue\r\nContent-Length: 1000\r\n\r\n")
-                        .getBytes(US_ASCII));
+                .write(
+                        ("POST /v1/tenants/acme/tables/prices/replace HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer "
+                                        + token + "\r\nExpect: 100-continue\r\nContent-Length: 1000\r\n\r\n")
+                                .getBytes(US_ASCII));
         BufferedReader reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
         assertThat(reply.readLine()).isEqualTo("HTTP/1.1 100 Continue");
         assertThat(reply.readLine()).isEmpty();

@@ -223,7 +223,8 @@ final class HttpCarrier implements Carrier {
 
     private static boolean isThrottled(Batch batch, Response response) {
         return IntStream.range(0, batch.lookups.size())
-                .anyMatch(index -> new Problem(0, resultAt(response, index)).code().equals("too_many_requests"));
+                .anyMatch(index ->
+                        new Problem(0, resultAt(response, index)).code().equals("too_many_requests"));
     }
 
     /** Hands back all that is unanswered. */

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lookup over HTTP that is slow, and whose repeat is one too many for the tenant's quota. */
 class RepeatedBatchTest extends FakeCluster {
-    private static final String OVER_QUOTA = "{'error': {'code': 'too_many_requests', 'message': 'Its keys_per_second are used up.'}}";
+    private static final String OVER_QUOTA =
+            "{'error': {'code': 'too_many_requests', 'message': 'Its keys_per_second are used up.'}}";
 
     private final AtomicInteger posts = new AtomicInteger();
     private volatile Answer toRepeats;

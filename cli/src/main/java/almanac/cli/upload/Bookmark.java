@@ -36,7 +36,8 @@ record Bookmark(Path file) {
         for (File jar : new TreeSet<>(jars == null ? List.of() : List.of(jars))) {
             content.update(Files.readAllBytes(jar.toPath()));
         }
-        return List.of(program, program.lastModified(), content.getValue(), Runtime.version()).toString();
+        return List.of(program, program.lastModified(), content.getValue(), Runtime.version())
+                .toString();
     }
 
     Optional<String> key() throws IOException {

@@ -159,7 +159,10 @@ public final class RecordCutter {
     }
 
     private boolean startsCell(byte[] text, int from, int at) {
-        return at == from || text[at - 1] == separator || isLineBreak(text[at - 1]) || reportLines.isJustBehindMark(text, from, at);
+        return at == from
+                || text[at - 1] == separator
+                || isLineBreak(text[at - 1])
+                || reportLines.isJustBehindMark(text, from, at);
     }
 
     private static int startOfRun(byte[] text, int from, int end) {

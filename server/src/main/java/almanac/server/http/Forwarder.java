@@ -46,7 +46,11 @@ final class Forwarder {
     CompletableFuture<Reply> toBuilder(Exchange exchange, Supplier<CompletableFuture<Reply>> here) {
         Supplier<CompletableFuture<Reply>> watched = exchange.entry().route().isRead()
                 ? here
-                : () -> CutOffWatch.over(here.get(), exchange, engine.node().members(), engine.node().id());
+                : () -> CutOffWatch.over(
+                        here.get(),
+                        exchange,
+                        engine.node().members(),
+                        engine.node().id());
         return forward(exchange, _ -> engine.builderFor(exchange.table()), watched);
     }
 

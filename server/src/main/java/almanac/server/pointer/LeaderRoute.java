@@ -199,7 +199,8 @@ final class LeaderRoute {
             List<NodeConfig> ways = List.copyOf(followers);
             if (!ways.isEmpty()) {
                 for (NodeConfig member : unanswered) {
-                    askOn(new Path(member, ways.get(Math.floorMod(failedWays.getOrDefault(member.id(), 0), ways.size()))));
+                    askOn(new Path(
+                            member, ways.get(Math.floorMod(failedWays.getOrDefault(member.id(), 0), ways.size()))));
                 }
             }
         }

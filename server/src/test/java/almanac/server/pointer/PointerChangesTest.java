@@ -141,7 +141,15 @@ class PointerChangesTest {
     private static ClusterConfig withLeaderAt(PointerGroup group, int member, int pointerPort) {
         NodeConfig leader = group.node(member);
         NodeConfig moved = new NodeConfig(
-                leader.id(), leader.roles(), leader.url(), leader.dir(), null, null, null, pointerPort, leader.raftPort());
+                leader.id(),
+                leader.roles(),
+                leader.url(),
+                leader.dir(),
+                null,
+                null,
+                null,
+                pointerPort,
+                leader.raftPort());
         List<NodeConfig> nodes = group.cluster.nodes().stream()
                 .map(node -> node.equals(leader) ? moved : node)
                 .toList();
