@@ -17,13 +17,18 @@ A key without an entry counted as never edited, though purges and compaction dro
 
 ## Fix
 
-Such a key counts as edited in the newest version whose cleared entries may be gone.
+The first fix took such a key as edited in the version of the last purge. A second tester, also a model, showed that this gave 412 to keys that nobody had edited, after any purge (try4-3).
+A snapshot now records the newest `clear` that a purge or a merge really dropped. A condition from that version on is decided exactly.
+
+An older one can't be decided for a key without an entry: the guide promises that the table knows nothing of an erased key, so it looks like any other. Keeping the key or its hash would break that promise.
+Such a batch gets 410 `version_expired`, which is true, in place of a 412 that may not be. Keeping the clears of keys that the file has anyway was considered. It only narrows the case, since the next merge drops them.
+
+The old mark stays beside the new one, since uploads' bases and the trust in a file's count of rows rest on it.
 
 ## Cost
 
-A condition that is older than a purge or a dropped clear also fails for keys that nobody edited. A tester reported that as try4-3. It stays, and the message names both causes: the
-snapshot has one mark for all that a purge may have dropped, and an upload's base is refused by the same mark.
+Snapshot format 3, with one more number. In a snapshot of format 2, the last purge counts as a dropped `clear`.
 
 ## Test
 
-`EditsTest.purgeHidesNoEditFromABatchThatGivesAnEarlierVersion`, which failed before the fix.
+`EditsTest.purgeHidesNoEditFromABatchThatGivesAnEarlierVersion` failed before the first fix, and now expects 410. `purgeMakesNoKeyCountAsEdited` failed before the second.

@@ -82,7 +82,9 @@ export function keepOne(table, seen, seenVersion) {
 async function saveIfUnchanged(table, { key, version }, seenVersion, edit) {
   const edits = [{ ...edit, key, unchanged_since: Math.max(seenVersion, version) }];
   await table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
-    if (hasCode(error, "row_changed")) throw new Error("Someone has edited this row since. Look at it again first.");
+    // The row held an edit when it was listed. If the table has forgotten it, someone has cleared it.
+    if (hasCode(error, "row_changed") || hasCode(error, "version_expired"))
+      throw new Error("Someone has edited this row since. Look at it again first.");
     throw hasCode(error, "conflict") ? new Error(UPLOADED_SINCE) : error;
   });
 }

@@ -30,7 +30,8 @@ public final class Edit {
 
     /**
      * Refuses the batch with {@code row_changed} if the key was edited after that version, and lists the positions of all such
-     * edits in the problem's {@code outdated}. Refuses it with {@code conflict} if an upload came after that version.
+     * edits in the problem's {@code outdated}. Refuses it with {@code conflict} if an upload came after that version,
+     * and with {@code version_expired} if the history that would tell is gone.
      */
     public Edit ifUnchangedSince(long version) {
         Edit conditional = new Edit(fields);

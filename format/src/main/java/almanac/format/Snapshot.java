@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * oldest first. Transitions are pure; the files that they bring in may still be inline.
  *
  * @param base the file that holds the {@link Base}
- * @param purgedThrough the entries of keys that were cleared up to this version may be gone
+ * @param purgedThrough the version of the last purge, or {@code forgottenThrough} if that is later
+ * @param forgottenThrough the newest version that cleared a key whose entry is gone, or 0
  * @param links ways back into the history, newest first
  */
 public record Snapshot(
@@ -22,10 +23,11 @@ public record Snapshot(
         List<Run> edits,
         List<Run> outcomes,
         long purgedThrough,
+        long forgottenThrough,
         Commit commit,
         List<Link> links,
         HistoryBytes historyBytes) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int LINK_STRIDE_BITS = 5;
     private static final int TOP_LINK_LEVEL = 4;
 
@@ -40,15 +42,16 @@ public record Snapshot(
             List<Run> edits,
             List<Run> outcomes,
             long purgedThrough,
+            long forgottenThrough,
             Commit commit,
             List<Link> links) {
-        this(version, seed, base, edits, outcomes, purgedThrough, commit, links, HistoryBytes.NONE);
+        this(version, seed, base, edits, outcomes, purgedThrough, forgottenThrough, commit, links, HistoryBytes.NONE);
     }
 
     /** A name that has never been a table. */
     public static Snapshot none(long seed) {
         Commit none = new Commit(Commit.Kind.DROP, 0, 0, List.of(), 0, 0, Commit.NO_CHANGE);
-        return new Snapshot(0, seed, Base.NONE.encode(), List.of(), List.of(), 0, none, List.of());
+        return new Snapshot(0, seed, Base.NONE.encode(), List.of(), List.of(), 0, 0, none, List.of());
     }
 
     /** The next version, with the commit's change as its newest run. {@code stored} is where this snapshot is. */
@@ -63,27 +66,29 @@ public record Snapshot(
 
     /** The same snapshot under a later version, for the jump that follows a recovery. */
     public Snapshot numbered(long later) {
-        return new Snapshot(later, seed, base, edits, outcomes, purgedThrough, commit, links, historyBytes);
+        return new Snapshot(
+                later, seed, base, edits, outcomes, purgedThrough, forgottenThrough, commit, links, historyBytes);
     }
 
     /** The same rows with adjacent runs of edits or outcomes merged. Unchanged unless all the inputs are still there. */
-    public Snapshot compact(List<Run> inputs, Run output, long purged) {
+    public Snapshot compact(List<Run> inputs, Run output, long newestDropped) {
         List<Run> newEdits = Run.substitute(edits, inputs, output);
-        long newPurged = newEdits.equals(edits) ? purgedThrough : Math.max(purgedThrough, purged);
+        long forgotten = newEdits.equals(edits) ? 0 : newestDropped;
         return new Snapshot(
                 version,
                 seed,
                 base,
                 newEdits,
                 Run.substitute(outcomes, inputs, output),
-                newPurged,
+                Math.max(purgedThrough, forgotten),
+                Math.max(forgottenThrough, forgotten),
                 commit,
                 links,
                 historyBytes);
     }
 
     /** The same version in other files, with no way back. Its commit has no change, and a revision that has always expired. */
-    public Snapshot purged(FileRef newBase, List<Run> newEdits, List<Run> newOutcomes) {
+    public Snapshot purged(FileRef newBase, List<Run> newEdits, List<Run> newOutcomes, long newestDropped) {
         Commit bare = new Commit(
                 commit.kind(),
                 -1,
@@ -93,7 +98,16 @@ public record Snapshot(
                 commit.rows(),
                 commit.fileChanges(),
                 Commit.NO_CHANGE);
-        return new Snapshot(version, seed, newBase, newEdits, newOutcomes, version, bare, List.of());
+        return new Snapshot(
+                version,
+                seed,
+                newBase,
+                newEdits,
+                newOutcomes,
+                version,
+                Math.max(forgottenThrough, newestDropped),
+                bare,
+                List.of());
     }
 
     /** Adds a run of outcomes, and forgets the runs in which all are from before a revision. */
@@ -101,23 +115,52 @@ public record Snapshot(
         List<Run> kept = new ArrayList<>(outcomes);
         kept.removeIf(run -> run.newest() < expiredBefore);
         return new Snapshot(
-                version, seed, base, edits, append(kept, newOutcomes), purgedThrough, commit, links, historyBytes);
+                version,
+                seed,
+                base,
+                edits,
+                append(kept, newOutcomes),
+                purgedThrough,
+                forgottenThrough,
+                commit,
+                links,
+                historyBytes);
     }
 
     /** The same snapshot with files at other addresses. Outcomes move first, so that what copies need lies together. */
     public Snapshot move(FileRef newBase, UnaryOperator<FileRef> outcomeFiles, UnaryOperator<FileRef> editFiles) {
         List<Run> newOutcomes = map(outcomes, outcomeFiles);
         return new Snapshot(
-                version, seed, newBase, map(edits, editFiles), newOutcomes, purgedThrough, commit, links, historyBytes);
+                version,
+                seed,
+                newBase,
+                map(edits, editFiles),
+                newOutcomes,
+                purgedThrough,
+                forgottenThrough,
+                commit,
+                links,
+                historyBytes);
     }
 
     /** The same snapshot with the files of its commit at other addresses. */
     public Snapshot moveChange(UnaryOperator<FileRef> move) {
-        return new Snapshot(version, seed, base, edits, outcomes, purgedThrough, commit.map(move), links, historyBytes);
+        return new Snapshot(
+                version,
+                seed,
+                base,
+                edits,
+                outcomes,
+                purgedThrough,
+                forgottenThrough,
+                commit.map(move),
+                links,
+                historyBytes);
     }
 
     public Snapshot withHistoryBytes(HistoryBytes bytes) {
-        return new Snapshot(version, seed, base, edits, outcomes, purgedThrough, commit, links, bytes);
+        return new Snapshot(
+                version, seed, base, edits, outcomes, purgedThrough, forgottenThrough, commit, links, bytes);
     }
 
     /** The files that this snapshot needs, apart from those that its base lists. */
@@ -132,7 +175,10 @@ public record Snapshot(
     public FileRef encode() {
         Encoder out = new Encoder(512).number(FORMAT_VERSION).number(version).number(seed);
         base.encode(out);
-        out.list(edits, Run::encode).list(outcomes, Run::encode).number(purgedThrough);
+        out.list(edits, Run::encode)
+                .list(outcomes, Run::encode)
+                .number(purgedThrough)
+                .number(forgottenThrough);
         commit.encode(out);
         out.list(links, (link, to) -> {
             link.snapshot().encode(to.number(link.version()));
@@ -143,15 +189,22 @@ public record Snapshot(
     }
 
     public static Snapshot decode(byte[] file) {
-        int format = file[0] == 1 ? 1 : FORMAT_VERSION;
+        int format = file[0] == 1 || file[0] == 2 ? file[0] : FORMAT_VERSION;
         Decoder in = new Decoder(file).expectFormat(format, "a snapshot");
+        long version = in.number();
+        long seed = in.number();
+        FileRef base = FileRef.decode(in);
+        List<Run> edits = in.list(Run::decode);
+        List<Run> outcomes = in.list(Run::decode);
+        long purgedThrough = in.number();
         return new Snapshot(
-                in.number(),
-                in.number(),
-                FileRef.decode(in),
-                in.list(Run::decode),
-                in.list(Run::decode),
-                in.number(),
+                version,
+                seed,
+                base,
+                edits,
+                outcomes,
+                purgedThrough,
+                format == FORMAT_VERSION ? in.number() : purgedThrough,
                 Commit.decode(in, format),
                 in.list(from -> new Link(from.number(), FileRef.decode(from), from.number())),
                 format == 1 ? HistoryBytes.NONE : HistoryBytes.decode(in));
@@ -169,7 +222,16 @@ public record Snapshot(
             }
         }
         return new Snapshot(
-                version + 1, seed, newBase, newEdits, outcomes, purgedThrough, next, newLinks, historyBytes);
+                version + 1,
+                seed,
+                newBase,
+                newEdits,
+                outcomes,
+                purgedThrough,
+                forgottenThrough,
+                next,
+                newLinks,
+                historyBytes);
     }
 
     private static int level(long version) {

@@ -90,6 +90,7 @@ class EncodingsTest {
                 .replace(null, commit, one, List.of(run))
                 .edit(other, commit)
                 .remember(run, 0);
+        Snapshot purged = snapshot.purged(one, List.of(run), List.of(), 1);
         Schema schema = new Schema(List.of("a", "id"), 1);
         Base base = Base.NONE
                 .create(1, schema)
@@ -106,6 +107,7 @@ class EncodingsTest {
                                 number),
                         1);
         assertThat(Snapshot.decode(Stacks.bytes(snapshot.encode()))).isEqualTo(snapshot);
+        assertThat(Snapshot.decode(Stacks.bytes(purged.encode()))).isEqualTo(purged);
         assertThat(Base.decode(Stacks.bytes(base.encode()))).isEqualTo(base);
     }
 

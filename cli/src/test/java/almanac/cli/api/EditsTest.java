@@ -55,9 +55,31 @@ class EditsTest extends ApiContract {
         http.post(table + "/purge", "").ok();
         String put = "{'edits':[{'op':'put','key':'a','row':{},'unchanged_since':%d}]}";
 
-        http.post(table + "/edits", put.formatted(1)).fails(412, "row_changed");
+        http.post(table + "/edits", put.formatted(1)).fails(410, "version_expired");
+        http.post(table + "/purge", "").ok();
+        Http.Reply refused = http.post(table + "/edits", put.formatted(2));
 
+        refused.fails(410, "version_expired");
+        assertHas(refused.json().path("error"), "{'outdated':[0]}");
+        assertThat(rows()).containsExactly("b,Bean,2", "c,Corn,3");
         http.post(table + "/edits", put.formatted(3)).ok();
+    }
+
+    @Test
+    void purgeMakesNoKeyCountAsEdited() {
+        http.post(table + "/edits", "{'edits':[{'op':'clear','key':'a'}]}").ok();
+        http.delete(table + "/rows/c").ok();
+        http.post(table + "/purge", "").ok();
+        String a = "{'op':'patch','key':'a','row':{'price':'9'},'unchanged_since':2}";
+        String b = "{'op':'clear','key':'b','unchanged_since':2}";
+        String c = "{'op':'clear','key':'c','unchanged_since':2}";
+
+        Http.Reply refused = http.post(table + "/edits", "{'edits':[" + a + "," + b + "," + c + "]}");
+
+        refused.fails(412, "row_changed");
+        assertHas(refused.json().path("error"), "{'outdated':[2]}");
+        http.post(table + "/edits", "{'edits':[" + a + "," + b + "]}").ok();
+        assertThat(rows()).containsExactly("a,Apple,9", "b,Bean,2");
     }
 
     @Test

@@ -14,7 +14,6 @@ import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
 import almanac.format.Key;
-import almanac.format.Run;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.List;
@@ -56,12 +55,7 @@ public final class PurgeOperations {
             Base.Content content = table.base().content() instanceof Base.Live live
                     ? live.with(purge.file(), purge.notes())
                     : table.base().content();
-            cut(
-                    table,
-                    content,
-                    runs.edits(),
-                    runs.outcomes(),
-                    purge.guards().getFirst().generation());
+            cut(table, content, runs, purge.guards().getFirst().generation());
             return new Outcome.Erased(runs.first(), table.version());
         });
     }
@@ -92,16 +86,16 @@ public final class PurgeOperations {
         }
         if (draft.generation() > 0) {
             draft.transaction().replace(new DraftPlacement(node, draft).record(), null);
-            cut(table, Base.NONE.content(), List.of(), List.of(), 0);
+            cut(table, Base.NONE.content(), Purged.NOTHING, 0);
         }
         return new Outcome.Done();
     }
 
-    private void cut(Table before, Base.Content content, List<Run> edits, List<Run> outcomes, long spared) {
+    private void cut(Table before, Base.Content content, Purged runs, long spared) {
         Snapshot was = draft.table().snapshot();
         Base old = draft.table().base();
         Base base = new Base(old.version(), old.replacedAt(), content, List.of(), was.version());
-        Snapshot snapshot = was.purged(base.encode(), edits, outcomes);
+        Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         draft.set(new Table(snapshot, base));
         Versioned<Erasure> earlier =
                 node.catalog().read(Erasure.FAMILY, draft.name().toString());

@@ -17,6 +17,7 @@ import almanac.format.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,10 +29,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param first the version that the first round read, whose deleted rows the purge erases
  * @param through the version that it covers
+ * @param newestDropped the newest of the cleared entries that it lacks, or 0
  * @param seen the runs that the table had then, of edits and of outcomes
  */
-public record Purged(long first, long through, List<Run> seen, List<Run> edits, List<Run> outcomes) {
-    public static final Purged NOTHING = new Purged(0, 0, List.of(), List.of(), List.of());
+public record Purged(
+        long first, long through, long newestDropped, List<Run> seen, List<Run> edits, List<Run> outcomes) {
+    public static final Purged NOTHING = new Purged(0, 0, 0, List.of(), List.of(), List.of());
 
     /** What the next round would read. */
     public long bytesBehind(Snapshot snapshot) {
@@ -52,10 +55,13 @@ public record Purged(long first, long through, List<Run> seen, List<Run> edits, 
     public Purged advance(Node node, Table table, @Nullable Supplier<ObjectWriter> objects) {
         Snapshot snapshot = table.snapshot();
         List<Run> unseenEdits = unseen(snapshot.edits());
+        AtomicLong dropped = new AtomicLong(newestDropped);
         Run moreEdits = rewrite(node, table, unseenEdits, objects, slice -> {
             Set<Key> needless = through > 0 ? Set.of() : needlessClears(node, table, unseenEdits, slice);
             return (at, out) -> {
-                if (at.version() > through && !needless.contains(at.key())) {
+                if (needless.contains(at.key())) {
+                    dropped.accumulateAndGet(at.version(), Math::max);
+                } else if (at.version() > through) {
                     out.add(at.key(), at.value());
                 }
             };
@@ -71,6 +77,7 @@ public record Purged(long first, long through, List<Run> seen, List<Run> edits, 
         return new Purged(
                 through == 0 ? table.version() : first,
                 table.version(),
+                dropped.get(),
                 all,
                 with(edits, moreEdits),
                 with(outcomes, moreOutcomes));

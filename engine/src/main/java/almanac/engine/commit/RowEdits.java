@@ -1,5 +1,6 @@
 package almanac.engine.commit;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Node;
@@ -45,8 +46,11 @@ final class RowEdits {
     /** What one request has entered so far, and what it has read for that. */
     private static final class Entered {
         final Map<Key, Value> entries = new HashMap<>();
-        /** The positions of the edits whose keys were edited after the version that they give. */
+        /** The positions of the edits whose keys were edited after the version that they give, or may have been. */
         final List<Integer> outdated = new ArrayList<>();
+        /** The key of one that only may have been. */
+        @Nullable
+        String keyInDoubt;
 
         int edits;
         long readBytes;
@@ -193,14 +197,20 @@ final class RowEdits {
             }
         }
         if (!entered.outdated.isEmpty()) {
-            String key = all.get(from + entered.outdated.getFirst()).key();
-            throw ErrorCode.ROW_CHANGED
-                    .because("Row " + Problem.quote(key)
-                            + " was edited after the version in unchanged_since, or the history that would tell has been purged or has expired."
-                            + " Look at it again, or leave out the edits at the positions in 'outdated'.")
+            throw refusal(all.get(from + entered.outdated.getFirst()).key(), entered.keyInDoubt)
                     .with("outdated", entered.outdated);
         }
         return entered;
+    }
+
+    private static AlmanacException refusal(String firstKey, @Nullable String keyInDoubt) {
+        String advice = " Look at it again, or leave out the edits at the positions in 'outdated'.";
+        return keyInDoubt == null
+                ? ErrorCode.ROW_CHANGED.because(
+                        "Row " + Problem.quote(firstKey) + " was edited after the version in unchanged_since." + advice)
+                : ErrorCode.VERSION_EXPIRED.because(
+                        "The version in unchanged_since has left the history, and so has a later clear. Nothing tells whether that was of row "
+                                + Problem.quote(keyInDoubt) + "." + advice);
     }
 
     private void enter(Edit edit, Entered entered) {
@@ -213,6 +223,9 @@ final class RowEdits {
         int position = entered.edits++;
         if (isOutdated(edit, beforeRequest)) {
             entered.outdated.add(position);
+            if (beforeRequest == null) {
+                entered.keyInDoubt = edit.key();
+            }
             return;
         }
         Value before = entered.entries.getOrDefault(key, beforeRequest);
@@ -268,7 +281,7 @@ final class RowEdits {
                     .with("version", table.version());
         }
         // A key without an entry may have had one that was cleared, and then dropped.
-        return (entry == null ? table.snapshot().purgedThrough() : EntryBytes.versionAt(entry.bytes(), 0)) > since;
+        return (entry == null ? table.snapshot().forgottenThrough() : EntryBytes.versionAt(entry.bytes(), 0)) > since;
     }
 
     private void checkCondition(Edit edit, @Nullable Row current) {

@@ -75,6 +75,7 @@ final class Salvage {
                         was.edits(),
                         was.outcomes().stream().filter(run -> !loss.hits(run)).toList(),
                         was.purgedThrough(),
+                        was.forgottenThrough(),
                         was.commit(),
                         was.links()),
                 table.base());

@@ -32,6 +32,7 @@ final class Remains {
                         sound(was.edits(), loss),
                         was.outcomes(),
                         was.purgedThrough(),
+                        was.forgottenThrough(),
                         was.commit(),
                         was.links()),
                 new Base(

@@ -146,6 +146,7 @@ final class Strays {
                 List.of(),
                 List.of(),
                 was.purgedThrough(),
+                was.forgottenThrough(),
                 was.commit(),
                 List.of());
         return Pointer.to(table, bare.encode(), 0);

@@ -244,6 +244,7 @@ public final class Recovery {
                     saved.edits(),
                     saved.outcomes(),
                     saved.purgedThrough(),
+                    saved.forgottenThrough(),
                     commit,
                     List.of());
         }

@@ -25,6 +25,7 @@ record SavedTable(String name, Snapshot snapshot) {
                 snapshot.edits(),
                 snapshot.outcomes(),
                 snapshot.purgedThrough(),
+                snapshot.forgottenThrough(),
                 new Commit(last.kind(), last.revision(), last.wallMillis(), List.of(), 0, 0, Commit.NO_CHANGE),
                 List.of());
     }
