@@ -95,7 +95,7 @@ final class Outages {
                 .collect(Collectors.groupingBy(Call::table))
                 .forEach((_, lookups) -> {
                     List<Call> turnedAway = lookups.stream()
-                            .filter(call -> call.status() >= 500)
+                            .filter(call -> call.status() >= 500 && !isOfLeavingNode(call, fault, during))
                             .toList();
                     List<Call> lateOnes = lookups.stream()
                             .filter(call -> call.startMicros() > late)
@@ -116,6 +116,24 @@ final class Outages {
                         turnedAway.forEach(_ -> report.saw("lookups turned away during: " + fault.kind()));
                     }
                 });
+    }
+
+    /** A removal ends with a planned stop, in which that node says so, and after which it answers nothing. */
+    private static boolean isOfLeavingNode(Call call, Fault fault, List<Call> during) {
+        return fault.kind().equals("remove-serve")
+                && isDirectLookupAt(call, fault.nodes())
+                && call.status() == 503
+                && call.reply().path("error").path("stopping").asBoolean(false)
+                && during.stream()
+                        .noneMatch(later -> isDirectLookupAt(later, fault.nodes())
+                                && later.startMicros() > call.endMicros()
+                                && later.status() == 200);
+    }
+
+    private static boolean isDirectLookupAt(Call call, List<String> nodes) {
+        return call.request() instanceof Request.Lookup lookup
+                && !lookup.route().throughLibrary()
+                && nodes.contains(call.node());
     }
 
     /**

@@ -17,6 +17,8 @@ import almanac.checker.record.Request.Upload;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VerifierTest extends DoctoredRecord {
     private static final Upload OLD_BASE =
@@ -268,6 +270,27 @@ class VerifierTest extends DoctoredRecord {
         call("", Step.READ, new Lookup(List.of(KEY), 0, Route.KEYS), 503, error("unavailable"));
         record.add(new Entry.Fault("drain-serve", List.of("serve-2"), start, nowMicros));
         assertThat(broken()).containsExactly(Promise.LOOKUPS_GO_ON);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "remove-serve,serve-1,KEYS,true,false,true",
+        "remove-serve,serve-2,KEYS,true,false,false",
+        "remove-serve,serve-1,KEYS,false,false,false",
+        "remove-serve,serve-1,KEYS,true,true,false",
+        "remove-serve,serve-1,CLIENT_RESP,true,false,false",
+        "drain-serve,serve-1,KEYS,true,false,false"
+    })
+    void onlyTheRemovedNodeMayTurnALookupAwayAndOnlyAsItStops(
+            String fault, String node, Route route, boolean isStopping, boolean answersLater, boolean isAllowed) {
+        long start = nowMicros;
+        String reply = "{'error':{'code':'unavailable','stopping':%s}}".formatted(isStopping);
+        call("", Step.READ, new Lookup(List.of(KEY), 0, route), 503, reply);
+        if (answersLater) {
+            lookup(0, 2, "x");
+        }
+        record.add(new Entry.Fault(fault, List.of(node), start, nowMicros));
+        assertThat(broken().contains(Promise.LOOKUPS_GO_ON)).isEqualTo(!isAllowed);
     }
 
     @Test
