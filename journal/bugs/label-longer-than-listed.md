@@ -25,4 +25,5 @@ None.
 
 ## Test
 
-None in CI. The seed passes on 536b62d1 with this change. Any change to the engine changes what a seed meets.
+`ErasedBytesTest.runsGoThoughTheirLabelGrowsBetweenItsListingAndItsRead`, which another model wrote later. Without the fix it fails with the same exception, which confirms the cause.
+The seed passes on 536b62d1 with this change. Any change to the engine changes what a seed meets.

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
+import almanac.engine.Cbor;
 import almanac.engine.Ids;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
@@ -14,11 +15,14 @@ import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
 import almanac.format.Cells;
 import almanac.format.PurgedNotes;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +120,37 @@ class ErasedBytesTest {
             awaitDone(scene);
 
             assertThat(scene.cluster.objects.names("base/")).isNotEmpty().isEqualTo(kept);
+        });
+    }
+
+    /** Each attempt of an upload saves its label. A failure that the cleaner takes for a bug fails the simulation. */
+    @Test
+    void runsGoThoughTheirLabelGrowsBetweenItsListingAndItsRead() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            IntStream.range(0, 30).forEach(row -> scene.put("k" + row, "a=2"));
+            long owner = scene.call(engine -> {
+                try (var claim = engine.node().claims().open(null)) {
+                    return claim.id();
+                }
+            });
+            String label = Label.nameOf(owner);
+            String run = ObjectNames.of(new Address.Stored(Address.Kind.RUN, owner, 0));
+            byte[] listed = Cbor.encode(new Label(TABLE, 1));
+            byte[] grown = Cbor.encode(new Label(TABLE, 30));
+            assertThat(grown).hasSizeGreaterThan(listed.length);
+            scene.cluster.objects.overwrite(run, new byte[1]);
+            scene.cluster.objects.overwrite(label, listed);
+            Network.Hold read = scene.network.holdRequests(Scene.starting("get " + label));
+            purge(scene, "purge");
+            scene.cluster.within(MINUTES, "the label is asked for", () -> read.count() > 0);
+
+            scene.cluster.objects.overwrite(label, grown);
+            read.release();
+            awaitDone(scene);
+
+            assertThat(scene.cluster.objects.names("")).doesNotContain(run, label);
         });
     }
 

@@ -86,6 +86,11 @@ final class FakeObjects {
         }
     }
 
+    /** As when a later put under the same name has won. */
+    void overwrite(String name, byte[] content) {
+        objects.put(name, content);
+    }
+
     void loseObject(String object) {
         world.hasDamage = true;
         objects.remove(object);
