@@ -71,10 +71,9 @@ final class RowPages {
             Node node, Table table, @Nullable RowCursor cursor, int limit, Charge charge) {
         long ownId = table.base().file().rowSet().id();
         RowCursor from = cursor == null ? RowCursor.start(table.version(), ownId, Tally.NONE) : cursor;
-        Table earlier = laidOutIn(from.rowSetId(), table, node.snapshots());
-        return earlier != null
-                ? new RowPages(node, earlier, limit, charge).from(from)
-                : new RowPages(node, table, limit, charge).from(from.startingOverIn(ownId));
+        Table laidOut = laidOutIn(from.rowSetId(), table, node.snapshots());
+        long id = laidOut.base().file().rowSet().id();
+        return new RowPages(node, laidOut, limit, charge).from(id == from.rowSetId() ? from : from.startingOverIn(id));
     }
 
     private Page<Map<String, String>> from(RowCursor start) {
@@ -141,22 +140,20 @@ final class RowPages {
                 + " that this listing was reading are gone. Start again without a cursor.");
     }
 
-    /** The table with its file as it lay in the row set with that id, if the history still has that. */
-    private static @Nullable Table laidOutIn(long rowSetId, Table table, Snapshots snapshots) {
-        if (table.base().file().rowSet().id() == rowSetId) {
-            return table;
-        }
+    /**
+     * The table with its file as it lay in the row set with that id. If the history no longer has that, as it lay first,
+     * which after a purge is in the order from before.
+     */
+    private static Table laidOutIn(long rowSetId, Table table, Snapshots snapshots) {
+        Table laidOut = table;
         for (Base.Past past : table.base().past()) {
             FileRef stored = past.version() == table.base().version() ? past.beforeFold() : null;
-            Table earlier = stored == null
-                    ? null
-                    : snapshots.withBase(
-                            table.snapshot().move(stored, UnaryOperator.identity(), UnaryOperator.identity()));
-            if (earlier != null && earlier.base().file().rowSet().id() == rowSetId) {
-                return earlier;
+            if (stored != null && laidOut.base().file().rowSet().id() != rowSetId) {
+                laidOut = snapshots.withBase(
+                        table.snapshot().move(stored, UnaryOperator.identity(), UnaryOperator.identity()));
             }
         }
-        return null;
+        return laidOut;
     }
 
     /** Returns the place of the next row, or 0 at the file's end. */

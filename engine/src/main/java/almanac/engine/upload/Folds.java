@@ -86,8 +86,10 @@ public final class Folds {
     /**
      * Saves the rows of {@code source}, a file in the table's columns, as a file without differences, and has the copies fetch
      * that. The claim owns its objects, and closing it ends the work. A small file stays inline.
+     *
+     * @param keepsOrder whether rows that are in row files stay in such, however few they are
      */
-    public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim) {
+    public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim, boolean keepsOrder) {
         Settings.Sizes sizes = node.sizes();
         long seed = table.snapshot().seed();
         ObjectWriter objects = new ObjectWriter(node, claim.id(), 0);
@@ -121,7 +123,7 @@ public final class Folds {
         }
         FileBuilder builder = new FileBuilder(node, name, Duplicates.REFUSE, seed);
         FileLayer file;
-        if (builder.isSmall(rows)) {
+        if (builder.isSmall(rows) && !(keepsOrder && !source.rowSet().isEmpty() && rows.rows() > 0)) {
             file = builder.keyed(rows, source.endsWithLineBreak(), workshop.sorts(), objects);
             staging.add(file.files());
         } else {
@@ -172,7 +174,8 @@ public final class Folds {
             LOG.info("Folding {} bytes of differences into the file of {}", Run.bytes(file.differences()), name);
         }
         try (Claims.Held claim = node.claims().open(null)) {
-            CompletableFuture<FileLayer> folded = node.scheduler().spawn(() -> rewrite(name, table, file, claim));
+            CompletableFuture<FileLayer> folded =
+                    node.scheduler().spawn(() -> rewrite(name, table, file, claim, false));
             while (!node.scheduler().awaitDone(folded, WATCH_MILLIS)) {
                 if (isRaced(node.catalog(), name)) {
                     return false;

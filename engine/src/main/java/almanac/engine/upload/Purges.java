@@ -155,17 +155,17 @@ public final class Purges {
     }
 
     /**
-     * A listing gives the rows of differences last. They stay differences, though the new row files have them too, so that
-     * one which is under way finds its rows in the same order.
+     * A listing gives the rows of row files first, and those of keyed files last. The latter become a difference, though the
+     * new row files have them too, so that one which is under way finds its rows in the same order.
      */
     private FileLayer rewritten(TableName name, Table table, FileLayer file, Claims.Held claim, ObjectWriter objects) {
-        FileLayer folded = log.folds().rewrite(name, table, file, claim);
+        FileLayer folded = log.folds().rewrite(name, table, file, claim, true);
         if (folded.rowSet().isEmpty()) {
             return folded;
         }
         Run changed = Compactor.merge(
                 node,
-                FileLayer.layersOf(file.differences()),
+                file.layers(),
                 table.hash(),
                 () -> objects,
                 (_, _) -> at -> !at.value().kind().deletes());

@@ -9,19 +9,25 @@ import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Page;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
 import almanac.engine.history.History;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.format.Base;
+import almanac.format.FileLayer;
+import almanac.format.Snapshot;
 import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge makes no version, so a listing of the current one goes on. */
 class ListingsAcrossPurgesTest {
@@ -84,15 +90,67 @@ class ListingsAcrossPurgesTest {
         });
     }
 
+    /** A fold is due soon after, since the differences are now a large share. */
+    @ParameterizedTest
+    @CsvSource({"0,false", "0,true", "12,false", "12,true"})
+    void listingGoesOnThoughThePurgeLeavesFewRows(int merged, boolean waitsForAFold) {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(ROWS, VALUE));
+            if (merged > 0) {
+                merge(scene, IntStream.range(0, merged));
+            }
+            scene.put("put", "a=1");
+            List<Edit> deletions = IntStream.range(30, ROWS)
+                    .mapToObj(row -> Edit.of(Edit.Op.DELETE, "k" + row, Map.of()))
+                    .toList();
+            scene.call(engine -> Scene.edit(engine, TABLE, new Caller("", "delete"), deletions));
+            Listing listing = new Listing(scene, 10).read(1);
+
+            purge(scene, "purge");
+            if (waitsForAFold) {
+                awaitFold(scene);
+                awaitErased(scene, () -> {});
+            }
+
+            assertThat(listing.rest()).hasSize(31).containsExactlyInAnyOrderElementsOf(scene.rows());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listingGoesOnThoughThePurgeMakesItsTableALargeOne(boolean waitsForAFold) {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(62, VALUE));
+            merge(scene, IntStream.range(60, 69));
+            scene.patch("k3", "a=patched");
+            IntStream.range(0, 10).forEach(row -> scene.put("put" + row, "a=1"));
+            scene.delete("k0");
+            List<String> rows = scene.rows();
+            Listing listing = new Listing(scene, 10).read(4);
+            assertThat(layer(scene).rowSet().isEmpty()).isTrue();
+
+            purge(scene, "purge");
+            if (waitsForAFold) {
+                awaitFold(scene);
+                awaitErased(scene, () -> {});
+            }
+
+            assertThat(layer(scene).rowSet().isEmpty()).isFalse();
+            assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(rows);
+        });
+    }
+
     @Test
     void listingWhoseRowsComeInAnotherOrderNowGetsNoWrongPage() {
-        Scene.aged(scene -> Scene.assertRefused(ErrorCode.VERSION_EXPIRED, acrossShrinking(scene)::rest));
+        Scene.aged(scene -> Scene.assertRefused(ErrorCode.VERSION_EXPIRED, acrossAFoldAndAPurge(scene)::rest));
     }
 
     @Test
     @KnownBug("listing-across-a-reordering-purge")
-    void listingGoesOnThoughThePurgeMakesItsTableASmallOne() {
-        Scene.aged(scene -> assertThatCode(acrossShrinking(scene)::rest).doesNotThrowAnyException());
+    void listingGoesOnAcrossAFoldAndThenAPurge() {
+        Scene.aged(scene -> assertThatCode(acrossAFoldAndAPurge(scene)::rest).doesNotThrowAnyException());
     }
 
     @Test
@@ -121,16 +179,35 @@ class ListingsAcrossPurgesTest {
         });
     }
 
-    private static Listing acrossShrinking(Scene scene) {
+    private static Listing acrossAFoldAndAPurge(Scene scene) {
         scene.auditor.stop();
         scene.replace("", file(ROWS, VALUE));
-        List<Edit> deletions = IntStream.range(30, ROWS)
-                .mapToObj(row -> Edit.of(Edit.Op.DELETE, "k" + row, Map.of()))
-                .toList();
-        scene.call(engine -> Scene.edit(engine, TABLE, new Caller("", "delete"), deletions));
+        Network.Hold fold = scene.network.holdRequests(Scene.starting("Fold"));
+        merge(scene, IntStream.range(0, ROWS / 8));
+        merge(scene, IntStream.range(ROWS / 8, ROWS / 4));
         Listing listing = new Listing(scene, 10).read(1);
+        fold.release();
+        awaitFold(scene);
         purge(scene, "purge");
         return listing;
+    }
+
+    private static void merge(Scene scene, IntStream rows) {
+        scene.replace(
+                "mode=merge",
+                Stream.concat(Stream.of("id,a"), rows.mapToObj(row -> "k" + row + ",m" + VALUE))
+                        .toArray(String[]::new));
+    }
+
+    private static void awaitFold(Scene scene) {
+        scene.cluster.within(
+                120_000, "the fold", () -> layer(scene).differences().isEmpty());
+    }
+
+    private static FileLayer layer(Scene scene) {
+        Snapshot snapshot = Snapshot.decode(scene.cluster.objects.read(
+                scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).snapshot()));
+        return Base.decode(scene.cluster.objects.read(snapshot.base())).file();
     }
 
     private static void purge(Scene scene, String key) {
