@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** A scene's table, as the worked histories play it. */
 final class ScriptedTable implements RuleCase.Table {
+    /** The model's clock is exact, and nodes agree only this closely, so no wait may end nearer to {@code settle_hours}. */
+    private static final long CLOCK_SLACK_MILLIS = 3000;
+
     private final Scene scene;
     private final Map<Long, UploadResult> uploads = new HashMap<>();
 
@@ -61,6 +64,7 @@ final class ScriptedTable implements RuleCase.Table {
     @Override
     public void waitHours(int hours) {
         scene.passHours(hours);
+        scene.outside.sleep(hours == 0 ? 0 : CLOCK_SLACK_MILLIS);
     }
 
     @Override
