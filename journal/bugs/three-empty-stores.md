@@ -25,7 +25,7 @@ Readiness alone can't stand for "healed": a node also gets ready by copying from
 
 What remains:
 
-- [Disks that were replaced in turn, and come back together](three-old-stores.md).
+- [Disks that were replaced in turn, and come back together](three-old-stores.md), which has since been fixed.
 - Nodes look every 100 ms whether they have settled. Until the first has, in a new cluster or at the first start after an upgrade, empty nodes are admitted as before.
 
 ## Cost

@@ -1,28 +1,34 @@
 # Store disks that were replaced in turn come back together
 
 Names: three-old-stores
-State: open
+State: fixed
 
 ## Who found it
 
-A model, by reading, while it fixed [three empty nodes at once](three-empty-stores.md).
+A model, by reading, while it fixed [three empty nodes at once](three-empty-stores.md). Another model showed it on a cluster, and fixed it.
 
 ## How it showed
 
-Three of four store nodes restart without their volumes one after another, as in a rolling restart with a broken mount, and each heals. With the real disks put back all at once, the cluster starts without a refusal. Objects that were since put on those three nodes alone are then gone. The test shows the start; the loss is inferred from the earlier bug.
+Three of four store nodes restarted without their volumes one after another, as in a rolling restart with a broken mount, and each healed. An edit was confirmed in each of 16 tables. With the real disks put back all at once, the cluster started without a refusal, and 2 tables were damaged.
 
 ## Cause
 
-Each step looks like a lost disk, which must heal without an operator. The return is a rollback of all three replicas, and a node can't tell that its disk is old. With two disks, only puts that had not reached their third replica are at risk.
+Each step looks like a lost disk, which must heal without an operator. The return is a rollback of all three replicas, and a node couldn't tell that its disk was old.
 
 ## Fix
 
-None was built. The writes can't be refused, but the return could be: give each folder an id, have the peers remember the latest, and count a replaced folder as empty in `Admission`. That must also hold back nodes that have a mark, and it saves the writes only if the stand-in folders still exist.
+Each store folder has a random tag, and the map names the one that each node used last (`folder/NODE`). A node with a mark takes no write, feeds no peer and isn't ready until the map names its folder. A folder with another tag counts as empty in `Admission`: it is enrolled and heals only beside a replica of every object, and otherwise the node refuses. One of the stand-in folders is then enough to heal the rest. `cluster force --store` gives them up.
+
+Having the peers remember the tags was dropped: with three store nodes, the default, all of them come back old.
+
+A folder that is enrolled reconciles anew. Before, an empty node that had compared itself with other empty ones was ready as soon as one real disk was back, and so could settle before it had copied that disk. That was read in the code.
+
+What remains: the writes are saved only if a stand-in folder still exists. A snapshot of the present folder has its tag, so three such rollbacks at once go unnoticed, as the README says. Two replaced disks at once are admitted as two lost ones are.
 
 ## Cost
 
-None.
+After each start a store node takes puts only once it has heard from the pointer service. The map has one more record for each store node, its folder one more empty file, and a witness's answer one more field.
 
 ## Test
 
-`EmptyStoresTest.storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce`, which is expected to fail.
+`EmptyStoresTest.storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce`, which was the expected failure, now also with three nodes and with the cure. Two more there cover disks that come back in turn, and the command. `AdmissionTest` has the rule, and `StoreErasTest.folderInDoubtIsOnlyRead` the node that is held back.

@@ -11,7 +11,6 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.engine.Role;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
@@ -25,8 +24,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Store nodes come back with empty folders, while the node with the other roles runs on. */
+/** Store nodes come back with empty or former folders, while the node with the other roles runs on. */
 class EmptyStoresTest {
     @TempDir
     Path home;
@@ -109,10 +110,7 @@ class EmptyStoresTest {
             takeDisk(store, store.id());
         }
         Installation installation = Installation.in(other);
-        String force = "cluster force --store --cluster %s --id %s"
-                .formatted(
-                        cluster.config().folder().resolve("cluster.json"),
-                        threeStores().getFirst().id());
+        String force = forceFirstStore();
         installation.run(force).expect(Exit.USAGE);
         installation.ok(force + " --accept-data-loss");
 
@@ -130,15 +128,69 @@ class EmptyStoresTest {
         assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
     }
 
-    @Test
-    @KnownBug("three-old-stores")
-    void storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce() throws Exception {
-        Table prices = startFourWithATable();
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void storeIsRefusedWhenThreeReplacedDisksComeBackAtOnce(int stores) throws Exception {
+        start(stores);
+        Table prices = createPrices();
         loseDisksInTurn();
         prices.put("b", Map.of("price", "2"));
+        awaitRepairs();
         putBackAtOnce();
 
         assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+
+        NodeConfig last = threeStores().getLast();
+        takeDisk(last, last.id());
+        Files.move(home.resolve("stand-in-" + last.id()), disk(last));
+        cluster.launch(last.id());
+        assertThat(prices.put("c", Map.of("price", "3")).version()).isEqualTo(3);
+        awaitSettled();
+        cluster.kill(cluster.config().nodes().getFirst().id());
+        cluster.up();
+        assertThat(prices.get("b").row()).contains(Map.of("sku", "b", "price", "2"));
+    }
+
+    @Test
+    void replacedDisksComeBackOneAfterAnother() throws Exception {
+        start(3);
+        loseDisksInTurn();
+        Table prices = createPrices();
+        for (NodeConfig store : threeStores()) {
+            putBack(store);
+            cluster.up();
+            awaitSettled();
+        }
+
+        cluster.kill(cluster.config().nodes().getFirst().id());
+        cluster.up();
+        assertThat(prices.put("b", Map.of("price", "2")).version()).isEqualTo(2);
+        assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void threeReplacedDisksGoOnOnceOneIsForced(@TempDir Path other) throws Exception {
+        start(3);
+        loseDisksInTurn();
+        putBackAtOnce();
+        Installation.in(other).ok(forceFirstStore() + " --accept-data-loss");
+
+        cluster.up();
+        awaitSettled();
+        assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    private String forceFirstStore() {
+        return "cluster force --store --cluster %s --id %s"
+                .formatted(
+                        cluster.config().folder().resolve("cluster.json"),
+                        threeStores().getFirst().id());
+    }
+
+    /** A node is ready again only once it holds its share. */
+    private void awaitRepairs() throws Exception {
+        cluster.kill(threeStores().getLast().id());
+        cluster.up();
     }
 
     private Table startFourWithATable() throws Exception {
@@ -169,9 +221,13 @@ class EmptyStoresTest {
 
     private void putBackAtOnce() throws IOException, InterruptedException {
         for (NodeConfig store : threeStores()) {
-            takeDisk(store, "stand-in-" + store.id());
-            Files.move(home.resolve(store.id()), disk(store));
+            putBack(store);
         }
+    }
+
+    private void putBack(NodeConfig store) throws IOException, InterruptedException {
+        takeDisk(store, "stand-in-" + store.id());
+        Files.move(home.resolve(store.id()), disk(store));
     }
 
     private void takeDisk(NodeConfig store, String to) throws IOException, InterruptedException {

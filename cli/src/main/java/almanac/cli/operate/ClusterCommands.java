@@ -11,7 +11,7 @@ import almanac.cli.terminal.Text;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
-import almanac.server.identity.Standing;
+import almanac.server.identity.Admission;
 import almanac.server.pointer.PointerService;
 import java.io.Closeable;
 import java.io.IOException;
@@ -192,9 +192,10 @@ public final class ClusterCommands {
         static final String RISK = "After a full stop the pointer nodes wait for all members, to find the newest log."
                 + " Forcing lets a majority go ahead. If one of those has an old or empty disk, saved writes that only"
                 + " the absent members hold are lost, and their versions are given out again.";
-        static final String STORE_RISK = "Store nodes refuse to work while so many are empty that some objects have no"
-                + " other replica. Forcing gives those objects up, and damages their tables. If the old disks are put"
-                + " back later, saved writes are lost.";
+        static final String STORE_RISK =
+                "Store nodes refuse to work while so many are empty or old that some objects have no"
+                        + " other replica. Forcing gives those objects up, and damages their tables. If the old disks are put"
+                        + " back later, saved writes are lost.";
 
         @Option(names = "--accept-data-loss", description = "Go ahead despite that risk.")
         boolean accepted;
@@ -215,7 +216,7 @@ public final class ClusterCommands {
                 throw new Failure(Exit.USAGE, (store ? STORE_RISK : RISK) + "\nTo go ahead, add --accept-data-loss");
             }
             if (store) {
-                Standing.SETTLED.saveIn(cluster.folderOf(node).resolve("store"));
+                Admission.force(cluster.folderOf(node).resolve("store"));
                 return "From its next start, " + node.id() + " counts as holding its share of the objects.";
             }
             PointerService.force(cluster, node);

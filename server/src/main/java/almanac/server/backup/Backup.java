@@ -28,6 +28,7 @@ import almanac.format.Base;
 import almanac.format.FileRef;
 import almanac.format.Snapshot;
 import almanac.server.config.ClusterConfig;
+import almanac.server.identity.FolderTag;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import almanac.server.node.Patiently;
@@ -77,6 +78,7 @@ public final class Backup {
             LastBackup.FAMILY,
             Draining.FAMILY,
             StoreLists.FAMILY,
+            FolderTag.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,
             Recovered.FAMILY);

@@ -3,91 +3,203 @@ package almanac.server.identity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.Node;
+import almanac.engine.catalog.Catalog;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.NodeConfig;
+import almanac.server.store.StoreService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether this store node, if its folder is empty, may take a mark, and with it writes. The folder may stand in
- * for a volume that isn't mounted, and be thrown away. So it may only while every object has a replica on some node that
- * holds its share. Any thread.
+ * Decides whether this store node's folder may take writes, if it is empty or not the one that the node used last. It may
+ * stand in for a volume that isn't mounted, and be thrown away; or it may be that volume, and lack what the stand-in took.
+ * So it may only while every object has a replica on some node that holds its share. Any thread.
  */
 public final class Admission {
+    private final String self;
     private final Path folder;
     private final Witness witness;
     private final StoreNodeMarks store;
-    private volatile Standing standing;
+    /** For a folder without a tag. It is saved once the map has it. */
+    private final FolderTag freshTag = FolderTag.random();
 
-    public Admission(Path folder, Witness witness, StoreNodeMarks store) {
+    private volatile Standing standing;
+    private volatile @Nullable FolderTag tag;
+    private volatile boolean enrolled;
+    private volatile @Nullable String refusal;
+
+    public Admission(String self, Path folder, Witness witness, StoreNodeMarks store) throws IOException {
+        this.self = self;
         this.folder = folder;
         this.witness = witness;
         this.store = store;
         this.standing = Standing.of(folder);
+        this.tag = FolderTag.of(folder);
+    }
+
+    /** Has a stopped node's folder count as holding its share, whatever it lacks. Blocks. */
+    public static void force(Path folder) throws IOException {
+        Standing.SETTLED.saveIn(folder);
+        FolderTag.removeFrom(folder);
+    }
+
+    /** Whether the folder has a mark, and the map isn't yet known to name it. Without a mark no running cluster changes it. */
+    public boolean isPending() {
+        return witness.point() != null && !enrolled;
     }
 
     Standing standing() {
         return standing;
     }
 
-    /** Fails with a {@link Refusal}, or with {@code UNAVAILABLE} while it depends on nodes that don't answer. */
+    @Nullable
+    FolderTag tag() {
+        return tag;
+    }
+
+    @Nullable
+    String refusal() {
+        return refusal;
+    }
+
+    /** Before a mark. Fails with a {@link Refusal}, or with {@code UNAVAILABLE} while it depends on nodes that don't answer. */
     CompletableFuture<?> admit(Point point, Executor disk) {
         if (witness.point() != null) {
             return completedFuture(true);
         }
-        return callRoll(point)
+        return callRoll(point, _ -> null)
                 .thenAcceptAsync(
                         roll -> {
                             roll.requireRoomForAnEmptyNode();
                             if (roll.isPastFirstStart() && witness.point() == null) {
-                                moveOnTo(Standing.HEALING);
+                                change(Standing.NEW, Standing.HEALING);
                             }
                         },
                         disk);
     }
 
-    /** Blocks. Being ready isn't enough, since a node also gets so by copying from empty peers. */
-    void settle(boolean ready) {
+    /** Takes the folder a step further. Blocks, and is called again and again by one thread at a time. */
+    void advance(Node node, StoreService service) {
         Point point = witness.point();
-        Standing now = standing;
-        if (point == null || now == Standing.SETTLED || (now == Standing.HEALING && !ready)) {
+        if (point == null || !node.catalog().hasSynced()) {
             return;
         }
-        Roll roll = callRoll(point).join();
-        if (roll.isAllMarked() || (now == Standing.HEALING && roll.holdsEveryObject())) {
-            moveOnTo(Standing.SETTLED);
+        FolderTag own = tag;
+        enrolled = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
+        refusal = enrolled ? null : refusal;
+        if (enrolled) {
+            settle(point, node.catalog(), service.isReady());
+        } else {
+            enrol(point, node, service);
         }
     }
 
-    private synchronized void moveOnTo(Standing next) {
-        if (next.compareTo(standing) > 0) {
+    private void enrol(Point point, Node node, StoreService service) {
+        Catalog catalog = node.catalog();
+        FolderTag own = Objects.requireNonNullElse(tag, freshTag);
+        inTask(node, catalog::sync);
+        FolderTag last = catalog.get(FolderTag.FAMILY, self);
+        if (last != null && !last.equals(own) && !isForced(standing, tag)) {
+            Roll roll = callRoll(point, catalog);
             try {
-                next.saveIn(folder);
+                roll.requireRoomForAnEmptyNode();
+            } catch (RuntimeException e) {
+                refusal = e instanceof Refusal ? e.getMessage() : null;
+                throw e;
+            }
+            if (roll.isPastFirstStart()) {
+                change(standing, Standing.HEALING);
+            }
+        }
+        refusal = null;
+        // What it has compared itself with so far may have been as empty or old as this.
+        service.reconcileAnew();
+        inTask(
+                node,
+                () -> catalog.update(transaction -> {
+                    if (!own.equals(catalog.get(FolderTag.FAMILY, self))) {
+                        transaction.replace(catalog.read(FolderTag.FAMILY, self), own);
+                    }
+                }));
+        try {
+            own.saveIn(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        tag = own;
+    }
+
+    private static void inTask(Node node, Runnable work) {
+        node.scheduler()
+                .spawn(() -> {
+                    work.run();
+                    return true;
+                })
+                .join();
+    }
+
+    /** Only {@link #force} leaves a folder so, since one settles only once it has a tag. */
+    private static boolean isForced(Standing standing, @Nullable FolderTag tag) {
+        return standing == Standing.SETTLED && tag == null;
+    }
+
+    /** Being ready isn't enough, since a node also gets so by copying from empty peers. */
+    private void settle(Point point, Catalog catalog, boolean ready) {
+        Standing now = standing;
+        if (now == Standing.SETTLED || (now == Standing.HEALING && !ready)) {
+            return;
+        }
+        Roll roll = callRoll(point, catalog);
+        if (roll.areAllEnrolled() || (now == Standing.HEALING && roll.holdsEveryObject())) {
+            change(now, Standing.SETTLED);
+        }
+    }
+
+    private synchronized void change(Standing from, Standing to) {
+        if (standing == from && from != to) {
+            try {
+                to.saveIn(folder);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            standing = next;
+            standing = to;
         }
     }
 
-    private CompletableFuture<Roll> callRoll(Point point) {
+    private Roll callRoll(Point point, Catalog catalog) {
+        return callRoll(point, id -> catalog.get(FolderTag.FAMILY, id)).join();
+    }
+
+    private CompletableFuture<Roll> callRoll(Point point, Function<String, @Nullable FolderTag> lastUsed) {
         Map<String, Testimony> answers = new ConcurrentHashMap<>();
         return CompletableFuture.allOf(store.nodes().stream()
                         .map(node -> store.witnesses()
                                 .call(node, Witnesses.ASK, null)
                                 .handle((answer, _) -> answer == null ? null : answers.put(node.id(), answer)))
                         .toArray(CompletableFuture[]::new))
-                .thenApply(_ -> new Roll(point, store.nodes(), answers));
+                .thenApply(_ -> new Roll(point, store.nodes(), answers, lastUsed));
     }
 
-    /** What the store nodes, this one too, have answered, by id. */
-    record Roll(Point point, List<NodeConfig> nodes, Map<String, Testimony> answers) {
+    /**
+     * What the store nodes, this one too, have answered, by id.
+     *
+     * @param lastUsed the folder that the map names for a node, if that is known
+     */
+    record Roll(
+            Point point,
+            List<NodeConfig> nodes,
+            Map<String, Testimony> answers,
+            Function<String, @Nullable FolderTag> lastUsed) {
         void requireRoomForAnEmptyNode() {
             if (isPastFirstStart() ? holdsEveryObject() : answers.size() == nodes.size()) {
                 return;
@@ -97,11 +209,11 @@ public final class Admission {
                     .toList();
             if (isPastFirstStart() && mayHoldAllOfAnObject(empty)) {
                 throw new Refusal(
-                        "The store nodes %s all lack their data, as when volumes aren't mounted, and some objects have no other replica. Put back the disks that belong together. If they are lost, recover a backup, or give those objects up with `almanac cluster force --store`"
+                        "The store nodes %s all lack their data, as when volumes aren't mounted, or come back after other folders have stood in for them, and some objects have no other replica. Put back the disks that belong together: those that they used last. If they are lost, recover a backup, or give those objects up with `almanac cluster force --store`"
                                 .formatted(empty.stream().map(NodeConfig::id).toList()));
             }
             throw ErrorCode.UNAVAILABLE.because(
-                    "This store node is empty, and too few of the others answer. Start them.");
+                    "This store node's folder is empty or old, and too few of the others answer. Start them.");
         }
 
         boolean isPastFirstStart() {
@@ -112,8 +224,11 @@ public final class Admission {
             return !mayHoldAllOfAnObject(lacking());
         }
 
-        boolean isAllMarked() {
-            return answers.size() == nodes.size() && answers.values().stream().allMatch(word -> word.seen() != null);
+        boolean areAllEnrolled() {
+            return nodes.stream().map(NodeConfig::id).allMatch(id -> {
+                Testimony word = answers.get(id);
+                return word != null && word.seen() != null && word.tag() != null && !isReplaced(id, word);
+            });
         }
 
         private List<NodeConfig> lacking() {
@@ -124,8 +239,14 @@ public final class Admission {
             Testimony word = answers.get(node.id());
             return word != null
                     && !isForeign(word)
+                    && !isReplaced(node.id(), word)
                     && (word.standing() == Standing.SETTLED
                             || (word.standing() == Standing.NEW && word.seen() != null));
+        }
+
+        private boolean isReplaced(String id, Testimony word) {
+            FolderTag last = lastUsed.apply(id);
+            return last != null && !last.equals(word.tag()) && !isForced(word.standing(), word.tag());
         }
 
         private boolean isForeign(Testimony word) {

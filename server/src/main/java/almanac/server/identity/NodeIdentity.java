@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
+import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
@@ -11,6 +12,7 @@ import almanac.engine.task.Troubles;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.net.Versions;
+import almanac.server.store.StoreService;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -25,7 +27,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,12 +79,11 @@ public final class NodeIdentity implements AutoCloseable {
         this.map = new VettedMap(pointers, !self.onlyServes(), witness, inquest.marks(), inquest.store(), this::admit);
     }
 
-    /** @param storeReady whether this node's store role has copied what it lacked */
-    public void start(Troubles troubles, BooleanSupplier storeReady) {
-        if (admission != null) {
+    public void start(Node node, @Nullable StoreService store) {
+        Troubles troubles = node.scheduler().troubles();
+        if (admission != null && store != null) {
             var _ = threads.scheduleWithFixedDelay(
-                    () -> troubles.attempt(
-                            "settle the store's folder", () -> admission.settle(storeReady.getAsBoolean())),
+                    () -> troubles.attempt("settle the store's folder", () -> admission.advance(node, store)),
                     0,
                     SETTLE_MILLIS,
                     MILLISECONDS);
@@ -178,7 +178,8 @@ public final class NodeIdentity implements AutoCloseable {
                 witness.point(),
                 map.isFollowing(),
                 member == null ? null : member.objection(),
-                admission == null ? Standing.NEW : admission.standing());
+                admission == null ? Standing.NEW : admission.standing(),
+                admission == null ? null : admission.tag());
     }
 
     /** A reason counts once it is there for a second time, since an ordinary cold start passes through some. */
@@ -198,8 +199,11 @@ public final class NodeIdentity implements AutoCloseable {
 
     private @Nullable String findReason() {
         String objection = member == null ? null : member.objection();
-        if (objection != null || map.refusal() != null || map.followed() != null) {
+        if (objection != null || map.refusal() != null) {
             return objection != null ? objection : map.refusal();
+        }
+        if (map.followed() != null) {
+            return admission == null ? null : admission.refusal();
         }
         return inquest.witnesses().askAll(pointerNodes()).join().stream()
                 .map(Testimony::objection)

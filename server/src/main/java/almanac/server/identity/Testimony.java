@@ -9,14 +9,16 @@ import org.jspecify.annotations.Nullable;
  * @param following whether it has just heard from a pointer leader
  * @param objection why its pointer member won't start, or why it can't take part at all
  * @param standing of a store node's folder
+ * @param tag of the same
  */
 public record Testimony(
         String holder,
         @Nullable Point seen,
         boolean following,
         @Nullable String objection,
-        Standing standing) {
+        Standing standing,
+        @Nullable FolderTag tag) {
     public Testimony(String holder, @Nullable Point seen, boolean following, @Nullable String objection) {
-        this(holder, seen, following, objection, Standing.NEW);
+        this(holder, seen, following, objection, Standing.NEW, null);
     }
 }

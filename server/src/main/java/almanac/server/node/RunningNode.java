@@ -101,14 +101,16 @@ public final class RunningNode implements AutoCloseable {
         PointerService pointerService = self.has(Role.POINTER)
                 ? own(PointerService.start(cluster, self, network, witness, inquest::approve))
                 : null;
-        StoreService storeService =
-                self.has(Role.STORE) ? own(StoreService.start(cluster, self, network, scheduler.troubles())) : null;
+        Admission admission = self.has(Role.STORE) && inquest.marks() instanceof StoreNodeMarks stores
+                ? new Admission(self.id(), marked, witness, stores)
+                : null;
+        StoreService storeService = self.has(Role.STORE)
+                ? own(StoreService.start(
+                        cluster, self, network, scheduler.troubles(), () -> admission != null && admission.isPending()))
+                : null;
 
         HttpPeers peers = new HttpPeers(cluster, network, peerLoop);
         RemotePointerStore pointers = new RemotePointerStore(cluster, network, self.onlyServes() ? self.id() : null);
-        Admission admission = storeService != null && inquest.marks() instanceof StoreNodeMarks stores
-                ? new Admission(marked, witness, stores)
-                : null;
         NodeIdentity identity = own(new NodeIdentity(
                 self,
                 network,
@@ -156,7 +158,7 @@ public final class RunningNode implements AutoCloseable {
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
         NodeStatus status = new NodeStatus(roster, self, engine, door, folders, identity, pointerService, storeService);
-        identity.start(scheduler.troubles(), () -> storeService != null && storeService.isReady());
+        identity.start(engine.node(), storeService);
         roster.followSecrets(scheduler.troubles(), secrets -> {
             network.useSecrets(secrets.betweenNodes());
             engine.tokens().useAdminTokens(secrets.adminTokens());

@@ -43,6 +43,7 @@ final class LaneServer implements AutoCloseable {
             LocalReads reads,
             Puller puller,
             BooleanSupplier recovered,
+            BooleanSupplier inDoubt,
             BooleanSupplier ready,
             Supplier<Wire.RepairLag> lag) {}
 
@@ -138,6 +139,9 @@ final class LaneServer implements AutoCloseable {
         }
         if (own != null && (callers == null ? !reads : !callers.equals(own))) {
             throw ErrorCode.UNAVAILABLE.because("the store is in another era of history");
+        }
+        if (own != null && !reads && node.inDoubt.getAsBoolean()) {
+            throw ErrorCode.UNAVAILABLE.because("the store's folder has yet to be found to be the right one");
         }
     }
 

@@ -4,6 +4,7 @@ import almanac.engine.port.ObjectStore.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,14 @@ final class PeerFollower {
     private long passStartNanos = System.nanoTime();
     /** The page that is being copied shows all that the peer held at this time, unless it is full. */
     private long pageAsOfNanos;
+    /** The value of {@link #wanted} when the cursor last went back for it. */
+    private int begun;
 
     private volatile long levelAsOfNanos;
-    private volatile boolean reconciled;
+    /** How often the reconciliation has been asked for, and which of those has ended. */
+    private final AtomicInteger wanted = new AtomicInteger(1);
+
+    private volatile int ended;
     private volatile List<Seal> lacking = List.of();
 
     /** @param settleMillis how long a put gets to arrive here by itself */
@@ -42,7 +48,10 @@ final class PeerFollower {
 
     /** Blocks until this node has all that the peer shows, or must wait for something. */
     void catchUp() throws IOException {
-        if (reconciled && unfinished == null && System.nanoTime() - passStartNanos > FULL_PASS_NANOS) {
+        if (begun != wanted.get()
+                || (isReconciled() && unfinished == null && System.nanoTime() - passStartNanos > FULL_PASS_NANOS)) {
+            begun = wanted.get();
+            unfinished = null;
             passStartNanos = System.nanoTime();
             cursor = Wire.Cursor.START;
         }
@@ -54,7 +63,7 @@ final class PeerFollower {
             lacking = page.seals().stream()
                     .filter(seal -> copies.wants(seal) && belongsHere.test(seal.name()))
                     .toList();
-            if (!copies.copy(peer, lacking, reconciled ? Purpose.BULK_PUT : Purpose.RECOVERY)) {
+            if (!copies.copy(peer, lacking, isReconciled() ? Purpose.BULK_PUT : Purpose.RECOVERY)) {
                 return;
             }
             unfinished = null;
@@ -64,13 +73,13 @@ final class PeerFollower {
                 levelAsOfNanos = pageAsOfNanos;
             }
             if (cursor.arrival() == page.lastArrival()) {
-                reconciled = true;
+                ended = begun;
             }
         } while (page.seals().size() == Wire.MAX_PAGE);
     }
 
     private Wire.Arrivals nextPage() {
-        Wire.Since since = new Wire.Since(cursor, reconciled ? settleMillis : 0);
+        Wire.Since since = new Wire.Since(cursor, isReconciled() ? settleMillis : 0);
         pageAsOfNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(since.minAgeMillis());
         return Wire.PAGE.decode(
                 line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
@@ -78,12 +87,17 @@ final class PeerFollower {
     }
 
     boolean isReconciled() {
-        return reconciled;
+        return ended == wanted.get();
+    }
+
+    /** Any thread. */
+    void startOver() {
+        wanted.incrementAndGet();
     }
 
     /** This node has its share of all that the peer held so long ago. */
     long lagMillis() {
-        return reconciled ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1 : Long.MAX_VALUE;
+        return isReconciled() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1 : Long.MAX_VALUE;
     }
 
     String peerId() {

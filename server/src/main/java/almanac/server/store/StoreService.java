@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ public final class StoreService implements AutoCloseable {
 
     private final StoreSettings settings;
     private final Troubles troubles;
+    private final BooleanSupplier inDoubt;
     private final LocalObjects objects;
     private final LocalReads reads;
     private final LaneServer prompt;
@@ -51,9 +53,11 @@ public final class StoreService implements AutoCloseable {
     private volatile boolean recovered;
     private volatile @Nullable String recoveryError;
 
-    private StoreService(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles)
+    private StoreService(
+            ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles, BooleanSupplier inDoubt)
             throws IOException {
         this.troubles = troubles;
+        this.inDoubt = inDoubt;
         Placement placement = new Placement(cluster);
         Replica self = placement.nodes().stream()
                 .filter(each -> each.node().id().equals(node.id()))
@@ -74,6 +78,7 @@ public final class StoreService implements AutoCloseable {
                 reads,
                 pull -> copies.pull(placement.node(pull.source()), pull.name()),
                 () -> recovered,
+                inDoubt,
                 this::isReady,
                 () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
         prompt = new LaneServer(Lane.PROMPT, served, network);
@@ -89,11 +94,16 @@ public final class StoreService implements AutoCloseable {
         upkeep = new Upkeep(objects, reads, copies, placement, self, repairs);
     }
 
-    /** Takes the folder and the ports, and returns. Reading the folder and reconciling go on in the background. */
-    public static StoreService start(ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles) {
+    /**
+     * Takes the folder and the ports, and returns. Reading the folder and reconciling go on in the background.
+     *
+     * @param inDoubt whether the folder may be the wrong one. Meanwhile it can only be read, and the node isn't ready
+     */
+    public static StoreService start(
+            ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles, BooleanSupplier inDoubt) {
         StoreService service;
         try {
-            service = new StoreService(cluster, node, network, troubles);
+            service = new StoreService(cluster, node, network, troubles, inDoubt);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -116,7 +126,12 @@ public final class StoreService implements AutoCloseable {
      * one peer may have the only other copy of an object, so no peer can be left out.
      */
     public boolean isReady() {
-        return recovered && followers.stream().allMatch(PeerFollower::isReconciled);
+        return recovered && !inDoubt.getAsBoolean() && followers.stream().allMatch(PeerFollower::isReconciled);
+    }
+
+    /** The node is ready again only once it has copied what it lacks, as after a start. */
+    public void reconcileAnew() {
+        followers.forEach(PeerFollower::startOver);
     }
 
     public Map<String, Object> status() {

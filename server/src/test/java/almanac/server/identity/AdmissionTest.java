@@ -14,10 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
+    private static final FolderTag LAST_USED = FolderTag.random();
+
     private final History history = new History();
     private final Point own = history.begin(100);
 
-    /** Each letter is a node: empty, marked, healing, settled, forced, of another cluster, or silent (?). Spaces part zones. */
+    /** Each letter is a node: empty, marked, healing, settled, forced, replaced since, of another cluster, or silent (?). Spaces part zones. */
     @ParameterizedTest
     @CsvSource({
         "e, admitted",
@@ -37,6 +39,13 @@ class AdmissionTest {
         "eeos, refused",
         "e??s, waits",
         "eefs, admitted",
+        "r, refused",
+        "rrs, admitted",
+        "rrr, refused",
+        "rrrs, refused",
+        "erhs, refused",
+        "rrfs, admitted",
+        "r??s, waits",
         "eee sss, admitted",
         "eee ess, refused",
         "eee eee sss, admitted",
@@ -75,7 +84,7 @@ class AdmissionTest {
                 answers.put(id, word(kind));
             }
         }
-        return new Admission.Roll(own, nodes, answers);
+        return new Admission.Roll(own, nodes, answers, _ -> LAST_USED);
     }
 
     private Testimony word(char kind) {
@@ -89,6 +98,11 @@ class AdmissionTest {
             case 'h' -> Standing.HEALING;
             default -> Standing.SETTLED;
         };
-        return new Testimony("a node", seen, false, null, standing);
+        FolderTag tag = switch (kind) {
+            case 'e', 'f' -> null;
+            case 'r' -> FolderTag.random();
+            default -> LAST_USED;
+        };
+        return new Testimony("a node", seen, false, null, standing, tag);
     }
 }

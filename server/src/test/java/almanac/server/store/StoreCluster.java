@@ -95,13 +95,13 @@ public final class StoreCluster implements AutoCloseable {
     }
 
     void start(int node) {
-        running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles));
+        running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles, () -> false));
     }
 
     /** Starts a node that knows of no other. */
     void startAlone(int node) {
         var alone = new ClusterConfig(folder, List.of(nodes.get(node)), settings);
-        running.put(node, StoreService.start(alone, nodes.get(node), NETWORK, troubles));
+        running.put(node, StoreService.start(alone, nodes.get(node), NETWORK, troubles, () -> false));
         await("the node is ready", running.get(node)::isReady);
     }
 

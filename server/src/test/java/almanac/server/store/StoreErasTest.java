@@ -9,6 +9,7 @@ import almanac.server.net.PeerNetwork;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,8 @@ class StoreErasTest {
                         cluster.config(),
                         cluster.config().nodes().getFirst(),
                         new PeerNetwork("secret"),
-                        new Troubles(() -> 0));
+                        new Troubles(() -> 0),
+                        () -> false);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
             StoreCluster.await("the node is ready", node::isReady);
             store.put("kept", KEPT, Lane.BULK).join();
@@ -37,13 +39,42 @@ class StoreErasTest {
     }
 
     @Test
+    void folderInDoubtIsOnlyRead(@TempDir Path folder) {
+        PeerNetwork network = new PeerNetwork("secret");
+        network.speakFor(() -> 1L);
+        AtomicBoolean inDoubt = new AtomicBoolean();
+        try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of());
+                StoreService node = StoreService.start(
+                        cluster.config(),
+                        cluster.config().nodes().getFirst(),
+                        network,
+                        new Troubles(() -> 0),
+                        inDoubt::get);
+                ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), network)) {
+            StoreCluster.await("the node is ready", node::isReady);
+            store.put("kept", KEPT, Lane.BULK).join();
+
+            inDoubt.set(true);
+            assertThat(node.isReady()).isFalse();
+            assertThatThrownBy(store.put("new", KEPT, Lane.BULK)::join).hasMessageContaining("unavailable");
+            assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("unavailable");
+            assertThatThrownBy(store.get("other", 0, 1, Lane.BULK)::join).hasMessageContaining("too few");
+            assertThat(store.get("kept", 0, 1, Lane.BULK).join()).isEqualTo(KEPT);
+        }
+    }
+
+    @Test
     void markedStoreIsChangedOnlyByItsOwnEraAndReadAlsoByAnOperator(@TempDir Path folder) {
         PeerNetwork own = new PeerNetwork("secret");
         own.speakFor(() -> 1L);
         PeerNetwork callers = new PeerNetwork("secret");
         try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of());
                 StoreService node = StoreService.start(
-                        cluster.config(), cluster.config().nodes().getFirst(), own, new Troubles(() -> 0));
+                        cluster.config(),
+                        cluster.config().nodes().getFirst(),
+                        own,
+                        new Troubles(() -> 0),
+                        () -> false);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
             StoreCluster.await("the node is ready", node::isReady);
             callers.speakFor(() -> 1L);
