@@ -8,6 +8,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -158,6 +159,13 @@ final class Call {
         return new Call("PUT", table + "/braids/" + braid)
                 .body("application/octet-stream", records)
                 .expecting("braid");
+    }
+
+    /** Asks whether any node has this write in hand. */
+    Call question() {
+        return get("/v1/in-hand")
+                .header(IDEMPOTENCY_KEY, Objects.requireNonNull(idempotencyKey()))
+                .expecting("in_hand");
     }
 
     boolean isLengthy() {

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Carries one call to its outcome, on the caller's thread. A failed attempt is followed by one on another node. A silent
  * attempt stays open while the next is sent, and the first final answer wins: the idempotency key makes them one write.
  * Only so many calls are sent again at a time, or an outage would end with several attempts of every call to work off.
- * A lengthy call's attempt is given up only when its node stops answering probes. Behind a load balancer another node may
- * be answering those, so a read that stays silent for very long gets a further attempt. A write has one at a time.
+ * A lengthy call's attempt is given up when its node stops answering probes. Behind a load balancer another node may be
+ * answering those, so a read that stays silent for very long gets a further attempt. A write has one at a time, which is
+ * also given up once no node has it.
  */
 final class Exchange {
     private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -45,6 +46,8 @@ final class Exchange {
     private long nextAttemptNanos = System.nanoTime();
     private int copiesBehind;
     private int deadEnds;
+    private int lostAttempts;
+    private @Nullable Whereabouts whereabouts;
     private boolean mayHaveLanded;
     private boolean isResending;
     private Problem last = Problem.noReply("No node answered in time. Check that the cluster is up.");
@@ -161,6 +164,9 @@ final class Exchange {
         tried.add(node);
         open.add(attempt);
         attempt.reply().whenComplete((reply, failure) -> ended.add(attempt));
+        if (call.isLengthy() && call.idempotencyKey() != null) {
+            whereabouts = new Whereabouts(transport, call, node, lostAttempts);
+        }
         lastSentNanos = now;
         nextAttemptNanos = now + patienceNanos;
     }
@@ -187,12 +193,19 @@ final class Exchange {
 
     private void watch(Attempt attempt) {
         if (attempt.node().hasFrozen(attempt.sentAtNanos(), patienceNanos)) {
-            open.remove(attempt);
-            abandon(attempt);
-            attempt.node().suspect();
-            mayHaveLanded = true;
-            retryAfter(Problem.noReply(attempt.node().url() + " stopped answering."), 0);
+            moveOn(attempt, attempt.node().url() + " stopped answering.");
+        } else if (whereabouts != null && whereabouts.isLost()) {
+            lostAttempts++;
+            moveOn(attempt, "No reply from " + attempt.node().url() + ", and no node that answers has the request.");
         }
+    }
+
+    private void moveOn(Attempt attempt, String reason) {
+        open.remove(attempt);
+        abandon(attempt);
+        attempt.node().suspect();
+        mayHaveLanded = true;
+        retryAfter(Problem.noReply(reason), 0);
     }
 
     /** Returns a success, throws a final failure, or plans a retry and returns null. */

@@ -13,9 +13,9 @@ final class HttpNode {
     private static final long PROBE_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
     /** A lengthy call's node counts as frozen after this many times the patience for a short call. */
-    private static final int FROZEN_FACTOR = 10;
+    static final int FROZEN_FACTOR = 10;
 
-    /** After this many times that patience, probes no longer vouch for a reply that has begun, or for a read. */
+    /** After this many times that patience, probes no longer vouch for a call. */
     static final int STALLED_FACTOR = 60;
 
     private static final long EASING_NANOS = TimeUnit.SECONDS.toNanos(15);

@@ -62,6 +62,12 @@ final class Payload implements BodyPublisher {
         return sentWhole;
     }
 
+    /** A wait for the content, such as a slow stream, counts as well. */
+    boolean hasMovedSince(long nanos) {
+        Sending sending = latest;
+        return sending != null && (sending.isAwaitingContent || sending.movedAtNanos - nanos > 0);
+    }
+
     /** Lets go of the file or stream, which the JDK doesn't always do when a node answers early. */
     void close() {
         Sending sending = latest;
@@ -76,6 +82,8 @@ final class Payload implements BodyPublisher {
         private final AtomicLong wanted = new AtomicLong();
         private final AtomicInteger calls = new AtomicInteger();
         private volatile boolean over;
+        private volatile boolean isAwaitingContent;
+        private volatile long movedAtNanos = System.nanoTime();
         private Content.@Nullable Reading reading;
         private long position;
 
@@ -112,6 +120,7 @@ final class Payload implements BodyPublisher {
 
         private void sendNext() {
             ByteBuffer piece;
+            isAwaitingContent = true;
             try {
                 reading = reading == null ? content.open() : reading;
                 piece = reading.next();
@@ -124,6 +133,9 @@ final class Payload implements BodyPublisher {
                 over = true;
                 subscriber.onError(failure);
                 return;
+            } finally {
+                movedAtNanos = System.nanoTime();
+                isAwaitingContent = false;
             }
             if (piece == null || position == content.length()) {
                 sentWhole = true;

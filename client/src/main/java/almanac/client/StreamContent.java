@@ -24,6 +24,7 @@ final class StreamContent implements Content {
     private Prefix longest = NOTHING;
     private boolean longestIsWhole;
     private boolean hadBytes;
+    private volatile @Nullable InputStream latest;
 
     StreamContent(Supplier<? extends InputStream> opener) {
         this.opener = opener;
@@ -52,6 +53,8 @@ final class StreamContent implements Content {
     @Override
     public Reading open() {
         InputStream stream = opener.get();
+        boolean isUsed = stream.equals(latest);
+        latest = stream;
         return new Reading() {
             private final byte[] buffer = new byte[PIECE_BYTES];
             private final CRC32C crc = new CRC32C();
@@ -59,7 +62,14 @@ final class StreamContent implements Content {
 
             @Override
             public @Nullable ByteBuffer next() throws IOException {
-                int length = readSome(stream, buffer);
+                int length;
+                try {
+                    length = readSome(stream, buffer);
+                } catch (IOException failure) {
+                    // The earlier attempt has closed it, so trying again can't help.
+                    require(!isUsed || position > 0);
+                    throw failure;
+                }
                 if (length < 0) {
                     endedAt(position);
                     return null;

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** An HTTP node that records requests and answers them as a test tells it to. */
 final class FakeHttpNode implements AutoCloseable {
@@ -60,6 +61,9 @@ final class FakeHttpNode implements AutoCloseable {
     private final Function<Request, Answer> script;
     private volatile boolean frozen;
 
+    /** Which requests it leaves alone, without taking their bodies. */
+    volatile Predicate<HttpExchange> ignores = exchange -> false;
+
     FakeHttpNode(Function<Request, Answer> script) {
         this.script = script;
         server.setExecutor(threads);
@@ -72,7 +76,7 @@ final class FakeHttpNode implements AutoCloseable {
     }
 
     private void handle(HttpExchange exchange) throws IOException {
-        if (frozen) {
+        if (frozen || ignores.test(exchange)) {
             return;
         }
         byte[] bytes = exchange.getRequestBody().readAllBytes();

@@ -6,6 +6,7 @@ import almanac.engine.access.Tokens;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Rates;
 import almanac.engine.catalog.Draining;
+import almanac.engine.cluster.WritesInHand;
 import almanac.engine.commit.Committer;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
@@ -66,6 +67,7 @@ public final class Engine {
     private final @Nullable Copies copies;
     private final @Nullable RebaseHost rebaseHost;
     private final Fitness fitness;
+    private final WritesInHand writesInHand;
     private final MappedFiles disk;
     private final OpenRowSets rowSets;
     private final AtomicInteger callsInHand = new AtomicInteger();
@@ -105,6 +107,7 @@ public final class Engine {
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         lookups = new Lookups(node, copies, rates, budget);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
+        writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
         UploadLog log = new UploadLog(node, writes, quotas, local, budget);
         builder = parser == null
                 ? null
@@ -210,6 +213,10 @@ public final class Engine {
 
     public Node node() {
         return node;
+    }
+
+    public WritesInHand writesInHand() {
+        return writesInHand;
     }
 
     public Budget budget() {

@@ -141,6 +141,14 @@ public final class Members {
         return requireNonNull(byRole.get(role));
     }
 
+    List<String> all() {
+        return byRole.values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** Empty for a node that has none. */
     public String zoneOf(String node) {
         return zones.getOrDefault(node, "");
@@ -210,10 +218,7 @@ public final class Members {
 
     /** Tells every node that this one is stopping, and waits a little for them to have heard. Tasks only. */
     public void announceLeaving(String self) {
-        CompletableFuture<?>[] told = byRole.values().stream()
-                .flatMap(List::stream)
-                .distinct()
-                .sorted()
+        CompletableFuture<?>[] told = all().stream()
                 .map(node -> calls.send(node, new Leaving(self), PING_TIMEOUT_MILLIS))
                 .toArray(CompletableFuture[]::new);
         scheduler.awaitDone(CompletableFuture.allOf(told), PING_TIMEOUT_MILLIS);

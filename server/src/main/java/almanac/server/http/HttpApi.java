@@ -251,6 +251,11 @@ public final class HttpApi {
             // A relay doesn't pass this length on.
             Limits.checkUpload(/* rows= */ 0, exchange.contentLength());
         }
+        String key = exchange.request.getHeader("Idempotency-Key");
+        // A builder's reply is of no use once the node that forwarded the request has frozen, so only that one counts.
+        if (key != null && !route.isRead() && !network.isFromNode(exchange.request)) {
+            exchange.onReply(engine.writesInHand().take(grant.token(), key));
+        }
         Supplier<CompletableFuture<Reply>> here = () -> route.handler().apply(exchange);
         return switch (route.place()) {
             case HERE -> here.get();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import io.vertx.core.http.HttpMethod;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Health, status and metrics. */
+/** Signs of life, status and metrics. */
 final class NodeRoutes {
     /** What even a node that refuses to work answers. */
     static final Set<String> DIAGNOSES = Set.of("/v1/status", "/metrics");
@@ -31,6 +32,7 @@ final class NodeRoutes {
         return List.of(
                 Route.of(HttpMethod.GET, "/health", Route.Guard.NONE, _ -> health()),
                 Route.of(HttpMethod.GET, LIVE, Route.Guard.NONE, _ -> live()),
+                Route.of(HttpMethod.GET, "/v1/in-hand", Route.Guard.ANY_TOKEN, this::inHand),
                 Route.of(HttpMethod.GET, "/v1/status", Route.Guard.ADMIN, this::status),
                 Route.of(HttpMethod.GET, "/metrics", Route.Guard.METRICS, this::metrics));
     }
@@ -48,6 +50,14 @@ final class NodeRoutes {
         }
         return completedFuture(
                 Reply.json(fields("status", "ready", "node", engine.node().id())));
+    }
+
+    private CompletableFuture<Reply> inHand(Exchange exchange) {
+        Caller caller = exchange.caller();
+        if (!caller.isKeyOwn()) {
+            throw ErrorCode.INVALID_REQUEST.because("Send the Idempotency-Key of the write that you ask after.");
+        }
+        return exchange.run(() -> engine.writesInHand().isAnywhere(caller), has -> Reply.json(fields("in_hand", has)));
     }
 
     private CompletableFuture<Reply> status(Exchange exchange) {
