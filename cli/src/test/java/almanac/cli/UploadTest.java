@@ -320,9 +320,11 @@ class UploadTest {
 
     @Test
     void aKeyRepeatedInAnotherPartNamesTheFilesOwnLines() throws Exception {
-        almanac.write("apart.csv", FILE.replace("\nnote", " note").replace("\nk20000,", "\nk2,other\nk20000,"));
+        // A part keeps the lines of only so many rows with line breaks. These stay in k1 and in every thousandth row.
+        String fewBreaks = FILE.replaceAll("(?m)^(k\\d+(?<!k1|000),.*)\nnote", "$1 note");
+        almanac.write("apart.csv", fewBreaks.replace("\nk70000,", "\nk2,other\nk70000,"));
         Result result = almanac.run("upload acme/apart apart.csv --part-size 1").expect(Exit.REFUSED);
-        assertThat(result.err()).contains("apart.csv, line 20002: ", "the one on line 4,");
+        assertThat(result.err()).contains("apart.csv, line 70072: ", "the one on line 5,");
     }
 
     @Test
