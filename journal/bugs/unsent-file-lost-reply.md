@@ -26,4 +26,8 @@ One more small state file while the command runs.
 ## Test
 
 `UploadTest.aLostReplyToAnUnsentFileIsSettledByTheSameCommand`.
-The tester's script now says UNSURE, since it also mutes the request that opens the upload. A copy that mutes only the commit by digest is WRONG on 473963f and RIGHT here. Nobody independent has checked that copy.
+The tester's script now says UNSURE, since it also mutes the request that opens the upload. A copy that mutes only the commit by digest is WRONG on 473963f and RIGHT here.
+
+Another model checked that. The script's own run now ends with exit code 7 before anything is written, which is true, so it never reaches its trigger. The copy is fair, but knows the commit by its query and would miss a second write.
+So the reader made a stricter one from the tester's script. It loses a reply only once the write is saved, whatever the request, saves an edit before the advised run, and wants that edit and its version to stay.
+It too is WRONG on 473963f, with exit code 5, and RIGHT here. The bug is gone.

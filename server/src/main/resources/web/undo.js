@@ -87,7 +87,8 @@ async function undo(table, key, version, staying) {
   else if (row && since > version)
     edits.push({ op: "patch", key, row: cellsOf(row, mark.columns) }, { op: "clear", key });
   return table.commit("POST", "/edits", { body: { edits } }).catch((error) => {
-    if (["row_changed", "version_expired", "conflict", "row_not_found"].some((code) => hasCode(error, code))) return null;
+    if (["row_changed", "version_expired", "conflict", "row_not_found"].some((code) => hasCode(error, code)))
+      return null;
     throw error;
   });
 }

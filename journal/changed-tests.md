@@ -1,0 +1,13 @@
+# A second reading of the tests that fixes changed
+
+A model that had written none of these changes checked whether each test is as strict as before.
+
+| Test | Verdict |
+|---|---|
+| `HardQuotasTest` | As strict. One case is the former expected failure, word for word. Another wanted a refused name's pointer gone within seconds, which a retry's promise forbids. It now wants that after the outcome has expired, and one more record gone at once |
+| `SmallUploadsTest.smallFileTakesOneSwapAndKeepsEdits` | Narrower, and left so. It counts swaps only once the committer's mirror has the new table's placement. Without that wait, 0 of 60 seeds fail on 473963f, 79 of 200 before the fix of the quotas, and 40 of 200 after it. A bisection led to the fix of restarted-clock-settles-early.md, which adds a swap at a node's start and probably only shifts the timing. The extra swap is a conflict that is tried again, just after a table is made, and changes no outcome |
+| `LateBatchTest` | As strict. With the default patience the new repeats would have passed it whatever a late batch does. With the longer one, it fails if a late batch is split at once, which was tried |
+| `EmptyStoresTest` | As strict, by reading. The former expected failure keeps its assertion, and also wants no folder marked and the real disks to work again. Its first case would be stronger if it read the table after the healing that its name speaks of, without the real disk |
+| The page's tests | As strict, by reading. Steps were added for the page's new questions and for Find keeping its text. One test wanted an export taken for one without a question, which was the bug: its checks of the stored rows stay |
+| `FrozenFormatsTest` | As strict for both archives of 0.1.0, which have none of the fields that may now vary, and none of the exempt files. In the newest, those are an age, version numbers after a recovery, and two files of an open upload. Its writer lost no quoted line break |
+| `UploadTest.aKeyRepeatedInAnotherPartNamesTheFilesOwnLines` | Was looser, and is mended: it had lost all line breaks, and now has 70 before the repeated key, spread over the parts. A part keeps the lines of only 32 such rows, so the first form couldn't pass. docs/csv.md said thousands, which holds only for one request, and now says so |
