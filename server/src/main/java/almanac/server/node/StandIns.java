@@ -4,6 +4,7 @@ import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.node.NodeStatus.Report;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,9 +22,12 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
         return those(Report::ready);
     }
 
-    /** The store nodes that lack objects, or room for more. */
+    /** The store nodes that lack objects or room for more, or can't tell what they lack. */
     Set<String> weakStores() {
-        return those(report -> backlog(report) > 0 || Boolean.FALSE.equals(detail(report, "store", "has_room")));
+        Set<String> ready = ready();
+        return those(report -> backlog(report) > 0
+                || Boolean.FALSE.equals(detail(report, "store", "has_room"))
+                || isCutOff(report, ready));
     }
 
     long repairBacklog() {
@@ -48,9 +52,10 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
 
     private boolean canSpare(NodeConfig node, Role role, @Nullable Exposure exposure) {
         List<NodeConfig> peers = cluster.with(role);
-        List<Report> standIns = peers.stream()
-                .filter(peer -> !peer.id().equals(node.id()))
-                .map(peer -> reports.get(peer.id()))
+        List<String> others =
+                peers.stream().map(NodeConfig::id).filter(id -> !id.equals(node.id())).toList();
+        List<Report> standIns = others.stream()
+                .map(reports::get)
                 .filter(report -> report != null && report.ready())
                 .toList();
         // One that has just come back is too slow to take on another's work as well.
@@ -63,7 +68,7 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
             case POINTER ->
                 standIns.size() > peers.size() / 2
                         && (own == null || Boolean.TRUE.equals(detail(own, "pointer", "safe_to_stop")));
-            case STORE -> standIns.size() == peers.size() - 1 && standIns.size() >= 2;
+            case STORE -> standIns.size() == peers.size() - 1 && standIns.size() >= 2 && standIns.stream().noneMatch(report -> isCutOff(report, others));
             case COMMIT, BUILD -> !standIns.isEmpty();
             case SERVE -> exposure != null && !exposure.lastHolders().contains(node.id());
         };
@@ -74,6 +79,10 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
                 .filter(entry -> test.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    private static boolean isCutOff(Report report, Collection<String> fromAnyOf) {
+        return detail(report, "store", "cut_off_from") instanceof List<?> peers && fromAnyOf.stream().anyMatch(peers::contains);
     }
 
     private static long backlog(Report report) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the loss of each zone would cost now.
  *
- * @param weakStores the store nodes that lack objects, or room for more
+ * @param weakStores the store nodes that lack objects or room for more, or can't tell what they lack
  * @param exposure null if no node could say
  */
 record ZoneRisks(
@@ -76,7 +76,7 @@ record ZoneRisks(
                     "Some objects have no majority of ready store nodes outside it. That takes stores in three zones, all ready.");
         } else if (!StoreNodes.covers(
                 left.stream().filter(id -> !weakStores.contains(id)).collect(Collectors.toSet()), list)) {
-            risks.add("Store nodes outside it are full, or have repairs due: "
+            risks.add("Store nodes outside it are full, have repairs due, or are cut off from others: "
                     + left.stream().filter(weakStores::contains).sorted().collect(Collectors.joining(", ")) + ".");
         } else if (!storeLists.otherThan(list).isEmpty()) {
             risks.add("Objects are still moving to the present store nodes and zones.");

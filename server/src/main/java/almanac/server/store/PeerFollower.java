@@ -3,6 +3,7 @@ package almanac.server.store;
 import almanac.engine.port.ObjectStore.Lane;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class PeerFollower {
     /** A pass from the start picks up what was passed over: corrupt at the peer then, or just deleted here. */
     private static final long FULL_PASS_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Replica peer;
     private final Line line;
@@ -36,6 +39,8 @@ final class PeerFollower {
 
     private volatile int ended;
     private volatile List<Seal> lacking = List.of();
+    /** When the first call for a page since the last answer began. */
+    private volatile @Nullable Long askedNanos;
 
     /** @param settleMillis how long a put gets to arrive here by itself */
     PeerFollower(Replica peer, Line line, PeerCopies copies, Predicate<String> belongsHere, long settleMillis) {
@@ -63,6 +68,7 @@ final class PeerFollower {
             lacking = page.seals().stream()
                     .filter(seal -> copies.wants(seal) && belongsHere.test(seal.name()))
                     .toList();
+            askedNanos = null;
             if (!copies.copy(peer, lacking, isReconciled() ? Purpose.BULK_PUT : Purpose.RECOVERY)) {
                 return;
             }
@@ -79,6 +85,7 @@ final class PeerFollower {
     }
 
     private Wire.Arrivals nextPage() {
+        askedNanos = Objects.requireNonNullElseGet(askedNanos, System::nanoTime);
         Wire.Since since = new Wire.Since(cursor, isReconciled() ? settleMillis : 0);
         pageAsOfNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(since.minAgeMillis());
         return Wire.PAGE.decode(
@@ -98,6 +105,12 @@ final class PeerFollower {
     /** This node has its share of all that the peer held so long ago. */
     long lagMillis() {
         return isReconciled() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1 : Long.MAX_VALUE;
+    }
+
+    /** Whether this node can't tell what it lacks of the peer's objects. */
+    boolean isCutOff() {
+        Long asked = askedNanos;
+        return peer.isSuspect() || (asked != null && System.nanoTime() - asked > ANSWER_NANOS);
     }
 
     String peerId() {

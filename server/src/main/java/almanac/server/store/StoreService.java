@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -145,12 +146,8 @@ public final class StoreService implements AutoCloseable {
         long lacking = followers.stream().mapToLong(PeerFollower::backlog).max().orElse(0);
         status.put("repair_backlog", lacking + reads.corrupt().size());
         status.put("corrupt_objects_found", reads.corruptFound());
-        status.put(
-                "waiting_for",
-                followers.stream()
-                        .filter(each -> !each.isReconciled())
-                        .map(PeerFollower::peerId)
-                        .toList());
+        status.put("waiting_for", peers(each -> !each.isReconciled()));
+        status.put("cut_off_from", peers(PeerFollower::isCutOff));
         String error = recoveryError;
         if (error != null) {
             status.put("error", error);
@@ -179,6 +176,10 @@ public final class StoreService implements AutoCloseable {
 
     Catalog catalog() {
         return objects.catalog();
+    }
+
+    private List<String> peers(Predicate<PeerFollower> test) {
+        return followers.stream().filter(test).map(PeerFollower::peerId).toList();
     }
 
     private long repairLagMillis() {

@@ -44,6 +44,24 @@ class StandInsTest {
         assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).containsExactlyInAnyOrder("b", "c");
     }
 
+    @Test
+    void storeThatIsCutOffFromItsPeersIsTheOnlyOneSafeToStop() {
+        Map<String, Report> reports = Map.of("a", cutOffFrom("c"), "b", cutOffFrom("c"), "c", cutOffFrom("a", "b"));
+        assertThat(safe(Role.STORE, reports)).containsExactly("c");
+        assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).contains("c");
+    }
+
+    @Test
+    void deadStoreIsSafeToStopAndWeakensNoOther() {
+        Map<String, Report> reports = Map.of("a", cutOffFrom("c"), "b", cutOffFrom("c", "removed"));
+        assertThat(safe(Role.STORE, reports)).containsExactly("c");
+        assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).isEmpty();
+    }
+
+    private static Report cutOffFrom(String... peers) {
+        return new Report(true, false, 0, 1, List.of(), Map.of("store", Map.of("cut_off_from", List.of(peers))));
+    }
+
     private static List<String> safe(Role role, Map<String, Report> reports) {
         StandIns standIns = new StandIns(cluster(role), reports);
         return standIns.cluster().nodes().stream()
