@@ -45,6 +45,9 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private static final int MAX_KEYS_A_REQUEST = 1000;
     private static final int PIECE_BYTES = 256 << 10;
     private static final int STREAM_ATTEMPTS = 3;
+    /** No object of the engine has a dot in its name. */
+    private static final String PROBE = "almanac.probe";
+
     private static final Executor IN_A_MOMENT = CompletableFuture.delayedExecutor(1, MILLISECONDS, Runnable::run);
     private static final long FULL_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -76,6 +79,9 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private final JoinedGets promptGets = joinedGets(Lane.PROMPT);
     private final JoinedGets bulkGets = joinedGets(Lane.BULK);
     private volatile boolean mayHideSegments = true;
+    /** Whether the last put was forbidden, as with keys that can only read. Meanwhile reads prove nothing. */
+    private volatile boolean isDenied;
+
     private volatile long fullAtNanos = System.nanoTime() - FULL_FOR_NANOS;
 
     S3ObjectStore(S3Settings settings, Troubles troubles) {
@@ -83,7 +89,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
         bucket = settings.bucket();
         root = settings.prefix();
         mark = new BucketMark(this, settings);
-        reach = new Reach(System::nanoTime, () -> get(ObjectNames.PACKS + "probe", 0, 0, Lane.PROMPT));
+        reach = new Reach(System::nanoTime, this::probe);
         prompt = new Connections(settings, "s3-prompt", 128, Duration.ofSeconds(2), Duration.ofSeconds(3));
         bulk = new Connections(settings, "s3-bulk", 32, Duration.ofSeconds(30), Duration.ofMinutes(15));
     }
@@ -95,9 +101,36 @@ public final class S3ObjectStore implements ClosableObjectStore {
         RequestBody body = RequestBody.fromContentProvider(
                 () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
         return run(lane, name, client -> {
-            client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body);
+            put(client, name, body, lane);
             mark.requireStillThere(client, limit(lane));
         });
+    }
+
+    private void put(S3Client client, String name, RequestBody body, Lane lane) {
+        try {
+            client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body);
+            isDenied = false;
+        } catch (S3Exception e) {
+            if (isFull(e)) {
+                isDenied = false;
+            } else if (e.statusCode() == 403) {
+                isDenied = true;
+                reach.asked();
+            }
+            throw e;
+        }
+    }
+
+    private CompletableFuture<?> probe() {
+        return isDenied
+                ? run(Lane.PROMPT, PROBE, client -> put(client, PROBE, RequestBody.empty(), Lane.PROMPT))
+                : get(ObjectNames.PACKS + "probe", 0, 0, Lane.PROMPT);
+    }
+
+    private void answered() {
+        if (!isDenied) {
+            reach.answered();
+        }
     }
 
     @Override
@@ -321,7 +354,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
             call.orTimeout(connections.patience.toMillis(), MILLISECONDS);
         }
         return call.thenApply(answer -> {
-                    reach.answered();
+                    answered();
                     return answer;
                 })
                 .exceptionallyCompose(failure -> {
@@ -330,7 +363,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
                         // No success ends it, since a bucket that throttles still lets most calls through.
                         troubles.failed("call S3", bucket, translated);
                     } else {
-                        reach.answered();
+                        answered();
                     }
                     return CompletableFuture.failedFuture(translated);
                 });
@@ -343,8 +376,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
             case S3Exception e
             when e.statusCode() == 416 -> new IllegalArgumentException("the range is past the end of " + name);
             case S3Exception e
-            when e.statusCode() == 507
-                    || "QuotaExceeded".equals(e.awsErrorDetails().errorCode()) -> {
+            when isFull(e) -> {
                 fullAtNanos = System.nanoTime();
                 yield ErrorCode.STORAGE_FULL.because("the bucket is full; drop tables or raise its quota");
             }
@@ -353,6 +385,10 @@ public final class S3ObjectStore implements ClosableObjectStore {
             case SdkException _, TimeoutException _, UncheckedIOException _ -> unavailable(failure);
             default -> failure;
         };
+    }
+
+    private static boolean isFull(S3Exception e) {
+        return e.statusCode() == 507 || "QuotaExceeded".equals(e.awsErrorDetails().errorCode());
     }
 
     /** Without S3's own message, which may quote the request's signature. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -181,6 +182,28 @@ class S3FailureTest {
         assertThat(store.seemsWritable()).isTrue();
         assertFails(store.put("object", new byte[1], BULK), "unavailable");
         StoreCluster.await("a probe has failed too", () -> !store.seemsWritable());
+        StoreCluster.await("a probe is answered", store::seemsWritable);
+    }
+
+    @Test
+    void keysThatCanOnlyReadSeemUnwritableUntilAPutGetsThrough() {
+        AtomicBoolean mayWrite = new AtomicBoolean();
+        server.removeContext("/");
+        server.createContext("/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestMethod().equals("PUT") && !mayWrite.get()) {
+                error(403, "AccessDenied");
+            } else {
+                answer(200, page("<IsTruncated>false</IsTruncated>"));
+            }
+            script.remove().handle(exchange);
+        });
+        assertFails(store.put("object", new byte[1], BULK), "unavailable");
+        StoreCluster.await("a probe has failed too", () -> !store.seemsWritable());
+        assertThat(store.list("", "", 10).join()).isEmpty();
+        assertThat(store.seemsWritable()).isFalse();
+
+        mayWrite.set(true);
         StoreCluster.await("a probe is answered", store::seemsWritable);
     }
 
