@@ -1,6 +1,6 @@
 # With one of three pointer nodes lost, restarting another stops writes
 
-Names: record-5
+Names: record-5, read-only-pointer
 State: open
 
 ## Who found it
@@ -11,6 +11,8 @@ An independent tester, which is a model, from a limit in the project's own recor
 
 One pointer node and one store node were lost. Another of each restarted on its own sound disk, and edits got 503 until an operator acted.
 
+A model showed the same with a pointer node whose folder had turned read-only before all nodes restarted. It exits at its lock, so the cold start waits for it.
+
 ## Cause
 
 A restarted node neither votes nor counts as ready until it has caught up from the others.
@@ -18,6 +20,8 @@ A restarted node neither votes nor counts as ready until it has caught up from t
 ## Why it is open
 
 Say that a swap reached only the lost node and the restarted one, whose disk was then rolled back. The two that run are then in the very state that they would be in had the swap never happened. So a rule that lets them go on loses a confirmed write in that case. The same holds for an object on two store nodes. Five pointer nodes avoid it. No fix was tried.
+
+A read-only node could lend its log to a cold start, if it could start. That was weighed and not built. Without its exclusive lock and its `pid` file, `down` and `up` couldn't find the process; `up` couldn't open its log; and its other roles need a writable folder too. A writable copy of the folder ends the wait, with no force.
 
 ## Cost
 

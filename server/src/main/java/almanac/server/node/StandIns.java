@@ -52,8 +52,10 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
 
     private boolean canSpare(NodeConfig node, Role role, @Nullable Exposure exposure) {
         List<NodeConfig> peers = cluster.with(role);
-        List<String> others =
-                peers.stream().map(NodeConfig::id).filter(id -> !id.equals(node.id())).toList();
+        List<String> others = peers.stream()
+                .map(NodeConfig::id)
+                .filter(id -> !id.equals(node.id()))
+                .toList();
         List<Report> standIns = others.stream()
                 .map(reports::get)
                 .filter(report -> report != null && report.ready())
@@ -68,7 +70,10 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
             case POINTER ->
                 standIns.size() > peers.size() / 2
                         && (own == null || Boolean.TRUE.equals(detail(own, "pointer", "safe_to_stop")));
-            case STORE -> standIns.size() == peers.size() - 1 && standIns.size() >= 2 && standIns.stream().noneMatch(report -> isCutOff(report, others));
+            case STORE ->
+                standIns.size() == peers.size() - 1
+                        && standIns.size() >= 2
+                        && standIns.stream().noneMatch(report -> isCutOff(report, others));
             case COMMIT, BUILD -> !standIns.isEmpty();
             case SERVE -> exposure != null && !exposure.lastHolders().contains(node.id());
         };
@@ -82,7 +87,8 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
     }
 
     private static boolean isCutOff(Report report, Collection<String> fromAnyOf) {
-        return detail(report, "store", "cut_off_from") instanceof List<?> peers && fromAnyOf.stream().anyMatch(peers::contains);
+        return detail(report, "store", "cut_off_from") instanceof List<?> peers
+                && fromAnyOf.stream().anyMatch(peers::contains);
     }
 
     private static long backlog(Report report) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -36,6 +37,7 @@ final class EraGuard implements NodeIdentity.Member {
     private volatile @Nullable Point shown;
     private volatile @Nullable String objection;
     private @Nullable String obstacle;
+    private @Nullable Long storeSilentSinceNanos;
     private boolean diskIsOurs;
 
     EraGuard(Witness witness, PointerService.Approval approval, MemberDisk disk) {
@@ -53,8 +55,12 @@ final class EraGuard implements NodeIdentity.Member {
             Throwable cause = AlmanacException.unwrap(e);
             objection = cause instanceof Refusal ? cause.getMessage() : null;
             obstacle = cause instanceof Refusal ? objection : "waiting for the store (" + cause.getMessage() + ")";
+            storeSilentSinceNanos = cause instanceof Refusal
+                    ? null
+                    : Objects.requireNonNullElseGet(storeSilentSinceNanos, System::nanoTime);
             return Optional.empty();
         }
+        storeSilentSinceNanos = null;
         Point end = Point.of(log.map());
         Identity identity = end == null ? Identity.newLine(null, random::nextLong) : end.identity();
         long era = log.position().era();
@@ -123,7 +129,13 @@ final class EraGuard implements NodeIdentity.Member {
         return obstacle;
     }
 
+    /** For how long the tries to found have failed for want of the store's answer. */
+    long nanosWithoutStore() {
+        return storeSilentSinceNanos == null ? 0 : System.nanoTime() - storeSilentSinceNanos;
+    }
+
     void forgetObstacle() {
+        storeSilentSinceNanos = null;
         obstacle = null;
         objection = null;
     }

@@ -40,6 +40,9 @@ final class Member implements AutoCloseable {
     /** Even a forced member gives the others this long to answer. */
     private static final long FORCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A founder may be the only member that can't reach the store, so it keeps its turn no longer than this. */
+    private static final long STORE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final Image NOTHING = new Image(Position.NONE, new Changes(0, true, List.of()));
 
     /** All that a report is made of, replaced as a whole. */
@@ -258,6 +261,10 @@ final class Member implements AutoCloseable {
     private void join(Report source, String path) throws IOException {
         state = busy(state.ticket());
         Admission admission = fetch(source, path);
+        if (path.equals(Wire.JOIN)) {
+            // The group works. Left for a later stop, the override would give up swaps that the operator never did.
+            disk.endForce();
+        }
         if (!guard.mayInstall(admission.image())) {
             await();
             return;
@@ -314,7 +321,7 @@ final class Member implements AutoCloseable {
 
     /**
      * Entries that were never committed count too: their outcome was unknown, so they may still land. Returns false if no
-     * member could have begun a group now.
+     * member could have begun a group now, as far as this one can tell.
      */
     private boolean found() throws IOException {
         boolean mayLoseSwaps = census.mayLoseSwaps();
@@ -323,7 +330,7 @@ final class Member implements AutoCloseable {
         Image log = isOwn ? Objects.requireNonNull(own) : fetchLog(source);
         Image first = guard.nextEra(log, census.isForced(), mayLoseSwaps).orElse(null);
         if (first == null) {
-            return false;
+            return guard.nanosWithoutStore() > STORE_WAIT_NANOS;
         }
         if (!isOwn && !guard.mayInstall(first)) {
             return true;

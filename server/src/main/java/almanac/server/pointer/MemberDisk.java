@@ -45,6 +45,7 @@ final class MemberDisk {
 
     private final Path folder;
     private final Path forceMark;
+    private boolean forceHasEnded;
 
     MemberDisk(Path folder) {
         this.folder = folder;
@@ -69,9 +70,7 @@ final class MemberDisk {
         writeSnapshot(run, image);
         syncFolders(folder, 3);
         deleteRunsExcept(Optional.of(run));
-        if (Files.deleteIfExists(forceMark)) {
-            syncFolders(folder, 1);
-        }
+        endForce();
         return run;
     }
 
@@ -172,11 +171,20 @@ final class MemberDisk {
     void markForced() throws IOException {
         Files.createDirectories(folder);
         Files.write(forceMark, new byte[0]);
+        forceHasEnded = false;
         syncFolders(folder, 1);
     }
 
     boolean isForced() {
-        return Files.exists(forceMark);
+        return !forceHasEnded && Files.exists(forceMark);
+    }
+
+    /** It holds for this process even if the mark can't be deleted. */
+    void endForce() throws IOException {
+        forceHasEnded = true;
+        if (Files.deleteIfExists(forceMark)) {
+            syncFolders(folder, 1);
+        }
     }
 
     /** By names alone: a walk would fail on the files that Ratis renames in a folder that is in use. */

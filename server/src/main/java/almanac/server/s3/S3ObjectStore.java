@@ -388,7 +388,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
     }
 
     private static boolean isFull(S3Exception e) {
-        return e.statusCode() == 507 || "QuotaExceeded".equals(e.awsErrorDetails().errorCode());
+        return e.statusCode() == 507
+                || "QuotaExceeded".equals(e.awsErrorDetails().errorCode());
     }
 
     /** Without S3's own message, which may quote the request's signature. */

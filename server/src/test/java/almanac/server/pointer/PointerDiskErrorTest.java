@@ -75,6 +75,23 @@ class PointerDiskErrorTest {
     }
 
     @Test
+    void forceEndsOnceAGroupWorksThoughItsMemberCannotWrite() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of());
+                MemberProcesses members = new MemberProcesses(group, "-XX:TieredStopAtLevel=1")) {
+            group.stop(0);
+            PointerService.force(group.cluster, group.node(0));
+            MemberDisk disk = new MemberDisk(group.folder(0).resolve("pointer"));
+            assertThat(disk.isForced()).isTrue();
+
+            members.start(0);
+            members.limitFileBytes(0, "1");
+
+            await("the override has ended", () -> !disk.isForced());
+            assertThat(members.reports().getFirst().ready()).isFalse();
+        }
+    }
+
+    @Test
     void writesGoOnAfterTheOnlyElectableMemberFailsToSaveItsVote() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
             int leader = group.leader();

@@ -97,10 +97,13 @@ final class PointerGroup implements AutoCloseable {
 
     void start(int... members) {
         for (int member : members) {
-            running.computeIfAbsent(
-                    member,
-                    _ -> PointerService.start(cluster, node(member), network, witness(member), (_, _, _) -> List.of()));
+            start(member, (_, _, _) -> List.of());
         }
+    }
+
+    void start(int member, PointerService.Approval approval) {
+        running.computeIfAbsent(
+                member, _ -> PointerService.start(cluster, node(member), network, witness(member), approval));
     }
 
     private Witness witness(int member) {

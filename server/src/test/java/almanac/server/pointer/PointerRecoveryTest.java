@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.SwapResult.Applied;
@@ -23,6 +24,23 @@ import org.junit.jupiter.api.io.TempDir;
 class PointerRecoveryTest {
     @TempDir
     Path folder;
+
+    @Test
+    void coldStartGoesOnThoughTheMemberWithTheBestLogCannotReachTheStore() throws IOException {
+        try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
+            group.stop(2);
+            group.put("late", "kept");
+            group.stopAll();
+            group.wipe(1);
+
+            group.start(0, (_, _, _) -> {
+                throw ErrorCode.UNAVAILABLE.because("Too few store nodes answer.");
+            });
+            group.startAll();
+
+            assertThat(group.read()).containsOnlyKeys("late");
+        }
+    }
 
     @Test
     void forgetfulMemberAndStaleMemberWaitForTheOneThatHoldsTheSwap() throws IOException {
@@ -72,7 +90,7 @@ class PointerRecoveryTest {
     }
 
     @Test
-    @KnownBug("record-5")
+    @KnownBug("record-5, read-only-pointer")
     void writesGoOnAfterARestartBesideALostMember() throws IOException {
         try (PointerGroup group = PointerGroup.started(folder, 3, Map.of())) {
             group.stop(2);

@@ -31,10 +31,12 @@ class StoreNodeFaultTest extends StoreScenario {
         start(3, Map.of());
         cluster.stop(2);
         List<String> lost = List.of(cluster.config().nodes().get(2).id());
-        StoreCluster.await("it is named", () -> lost.equals(cluster.node(0).status().get("cut_off_from")));
+        StoreCluster.await(
+                "it is named", () -> lost.equals(cluster.node(0).status().get("cut_off_from")));
 
         cluster.start(2);
-        StoreCluster.await("it is back", () -> List.of().equals(cluster.node(0).status().get("cut_off_from")));
+        StoreCluster.await(
+                "it is back", () -> List.of().equals(cluster.node(0).status().get("cut_off_from")));
     }
 
     @Test
