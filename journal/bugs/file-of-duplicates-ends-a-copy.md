@@ -25,4 +25,4 @@ A file with very many duplicates is indexed twice. The index's bytes are the sam
 
 ## Test
 
-`RowSetTest` now checks, for every set, that the second pass gives the same file. Only the script showed the heap, before and after.
+`RowSetTest` now checks, for every set, that the second pass gives the same file. `duplicatesAreIndexedInAHeapThatCannotHoldThemAsObjects` there indexes them in a JVM of 28 MB, and fails if they stay objects.

@@ -25,4 +25,4 @@ Such reads can get 429.
 
 ## Test
 
-`BoundedUploadsTest.readsAreChargedForTheColumnsBeforeThoseAreRead`, which fails without the charge. The charge for other replies was seen only on a cluster.
+`BoundedUploadsTest.readsAreChargedForTheColumnsBeforeThoseAreRead`, which fails without the charge. `LargeRepliesTest` fails without the charge for other replies.

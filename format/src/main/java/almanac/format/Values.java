@@ -21,6 +21,11 @@ public final class Values {
         return index < kinds.length && kinds[index] != 0;
     }
 
+    /** Of all its values. */
+    public int bytes() {
+        return bytes.size();
+    }
+
     public @Nullable Value get(int index) {
         ValueAt at = new ValueAt();
         show(index, at);

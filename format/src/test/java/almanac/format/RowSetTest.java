@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.foreign.MemorySegment;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,55 @@ class RowSetTest {
                 .limit(count)
                 .toList();
         assertAgrees(content, new Opened(content, rowsPerFile, seed, positionBytes));
+    }
+
+    /** Indexes a partition in which every key comes twice. */
+    static final class Duplicates {
+        static final int KEYS = 64 << 10;
+
+        private Duplicates() {}
+
+        public static void main(String[] args) {
+            Opened opened = new Opened(
+                    new AbstractList<>() {
+                        @Override
+                        public Map.Entry<String, String> get(int row) {
+                            return Map.entry("k" + row % KEYS, "v");
+                        }
+
+                        @Override
+                        public int size() {
+                            return 2 * KEYS;
+                        }
+                    },
+                    32 << 10,
+                    7,
+                    4);
+            int listed = 0;
+            for (Records at = Records.of(opened.rows.duplicates(0)); at.next(); ) {
+                listed++;
+            }
+            System.out.print(listed);
+        }
+    }
+
+    /** As objects, these duplicates take 30 MB. */
+    @Example
+    void duplicatesAreIndexedInAHeapThatCannotHoldThemAsObjects() throws Exception {
+        Process process = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Xmx28m",
+                        "-XX:+UseSerialGC",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Duplicates.class.getName())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+                .endsWith(Integer.toString(Duplicates.KEYS));
+        assertThat(process.waitFor()).isZero();
     }
 
     @Example

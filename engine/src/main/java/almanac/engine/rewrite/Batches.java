@@ -22,10 +22,15 @@ import almanac.format.Values;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** Gathers what the rule needs to know of a table's edited keys, a {@link Batch} at a time. Tasks only. */
 final class Batches {
+    /** Twice what slices are planned for. */
+    private static final long SLICE_READ_BYTES = 16 << 20;
+
     private final Node node;
     private final TableName name;
     private final Table table;
@@ -48,21 +53,41 @@ final class Batches {
         this.keysAtOnce = Math.min(keysPerReply(table.base().file()), keysPerReply(replacement.file()));
     }
 
+    /**
+     * A meter that throws {@link TooWideException} once a slice has read too much of keyed files. Slices are sized by the
+     * average row, which says nothing of the edited ones.
+     */
+    static IntConsumer limitOfSlice() {
+        AtomicLong read = new AtomicLong();
+        return bytes -> {
+            if (read.addAndGet(bytes) > SLICE_READ_BYTES) {
+                throw new TooWideException();
+            }
+        };
+    }
+
     /** Of the entries after a version. {@code seen} are the runs that earlier rounds have read. */
-    Batch ofEdits(List<Layer> edits, long after, List<Run> seen, Slice slice) {
+    Batch ofEdits(List<Layer> edits, long after, List<Run> seen, Slice slice, IntConsumer meter) {
         SliceReader.Walked entries = reader.walk(edits, slice, at -> at.version() > after);
-        return batch(slice, entries, seen, find(replacement.file().layers(), slice, entries.keys()));
+        return batch(slice, entries, seen, find(replacement.file().layers(), slice, entries.keys(), meter), meter);
     }
 
     /**
      * The same, for only those keys that have a changed or a removed row in {@code named}. One of the two stacks is walked,
      * and the slice lies within one file of each of its layers.
      */
-    Batch ofNamed(List<Layer> edits, List<Layer> named, boolean walksEdits, long after, List<Run> seen, Slice slice) {
+    Batch ofNamed(
+            List<Layer> edits,
+            List<Layer> named,
+            boolean walksEdits,
+            long after,
+            List<Run> seen,
+            Slice slice,
+            IntConsumer meter) {
         SliceReader.Walked walked = walksEdits
                 ? reader.walk(edits, slice, at -> at.version() > after)
                 : reader.walk(named, slice, _ -> true);
-        Values others = reader.find(walksEdits ? named : edits, slice, walked.keys());
+        Values others = reader.find(walksEdits ? named : edits, slice, walked.keys(), meter);
         Values entries = new Values();
         Values rows = new Values();
         KeyBatch shared = node.compute(() -> {
@@ -79,7 +104,8 @@ final class Batches {
             }
             return keys;
         });
-        return batch(slice, new SliceReader.Walked(shared, entries), seen, CompletableFuture.completedFuture(rows));
+        return batch(
+                slice, new SliceReader.Walked(shared, entries), seen, CompletableFuture.completedFuture(rows), meter);
     }
 
     /** Hands a batch to the work on another thread, again and again with more rows, until that returns false. */
@@ -107,13 +133,18 @@ final class Batches {
         }
     }
 
-    private Batch batch(Slice slice, SliceReader.Walked entries, List<Run> seen, CompletableFuture<Values> fresh) {
+    private Batch batch(
+            Slice slice,
+            SliceReader.Walked entries,
+            List<Run> seen,
+            CompletableFuture<Values> fresh,
+            IntConsumer meter) {
         KeyBatch keys = entries.keys();
-        var earlier = find(Run.layers(seen), slice, keys);
-        var notes = find(Run.layers(table.base().notes()), slice, keys);
-        var restored = find(Run.layers(replacement.carried()), slice, keys);
-        var restoredNotes = find(Run.layers(replacement.notes()), slice, keys);
-        var old = find(table.base().file().layers(), slice, keys);
+        var earlier = find(Run.layers(seen), slice, keys, meter);
+        var notes = find(Run.layers(table.base().notes()), slice, keys, meter);
+        var restored = find(Run.layers(replacement.carried()), slice, keys, meter);
+        var restoredNotes = find(Run.layers(replacement.notes()), slice, keys, meter);
+        var old = find(table.base().file().layers(), slice, keys, meter);
         awaitEnd(CompletableFuture.allOf(earlier, notes, restored, restoredNotes, old, fresh));
         Batch.Found found = new Batch.Found(
                 entries.values(),
@@ -126,10 +157,10 @@ final class Batches {
         return new Batch(keys, found, replacement.changes() != null);
     }
 
-    private CompletableFuture<Values> find(List<Layer> stack, Slice slice, KeyBatch keys) {
+    private CompletableFuture<Values> find(List<Layer> stack, Slice slice, KeyBatch keys, IntConsumer meter) {
         return stack.isEmpty() || keys.count() == 0
                 ? CompletableFuture.completedFuture(new Values())
-                : node.scheduler().spawn(() -> reader.find(stack, slice, keys));
+                : node.scheduler().spawn(() -> reader.find(stack, slice, keys, meter));
     }
 
     /** After a failure the files nearby are closed, so nothing may still be reading them. */

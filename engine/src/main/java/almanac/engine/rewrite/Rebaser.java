@@ -173,12 +173,16 @@ public final class Rebaser {
         int sampleBytes =
                 Math.max(node.sizes().sliceBytes() / SAMPLE_SHARE, node.sizes().inlineMergeBytes());
         Slice slice = new Slice(Slice.bitsFor(edits, sampleBytes), 0);
-        batches.feed(batches.ofEdits(edits, 0, List.of(), slice), batch -> {
-            while (batch.next()) {
-                batch.meet(rule);
-            }
-            return true;
-        });
+        try {
+            batches.feed(batches.ofEdits(edits, 0, List.of(), slice, Batches.limitOfSlice()), batch -> {
+                while (batch.next()) {
+                    batch.meet(rule);
+                }
+                return true;
+            });
+        } catch (TooWideException _) {
+            // A sample only saves notes, and an empty one is as right.
+        }
         return rule.likeliestClashes();
     }
 
@@ -259,11 +263,12 @@ public final class Rebaser {
             int atOnce = hosts.isEmpty() ? atOnceHere : Math.min(hosts.size(), 4 * atOnceHere);
             // Edits wait for the committer, so it doesn't wait behind the builder's work for the same tenant.
             String owner = objects == null ? name.tenant() + " (commits)" : name.tenant();
+            long heldBytes = round.heldBytes(node.sizes(), objects == null);
             Tasks.forEach(
                     node.scheduler(),
                     1 << partitionBits,
                     atOnce,
-                    partition -> node.workspace().run(owner, round.heldBytes(node.sizes()), () -> {
+                    partition -> node.workspace().run(owner, heldBytes, objects == null, () -> {
                         Round.Met met = meet(partition);
                         writtenBytes += met.bytes();
                         if (writtenBytes > packBytes) {

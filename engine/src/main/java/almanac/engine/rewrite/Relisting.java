@@ -58,22 +58,28 @@ public record Relisting(Terms terms, long fromHash) {
                         node.sizes().sliceBytes()),
                 Slice.bitsToSplit(entries, 2L * limit + 64));
         Gathered page = new Gathered(firstHash, limit);
-        int first = KeyHash.partition(firstHash, bits);
-        for (int index = first; index < 1 << bits; index++) {
-            Slice slice = new Slice(bits, index);
-            if (index - first == SLICES_PER_PAGE) {
-                return new Page<>(page.items, Page.cursor(slice.firstHash()));
+        int finestBits = Slice.bitsToSplit(entries, 1);
+        long from = firstHash;
+        for (int slices = 0; slices < SLICES_PER_PAGE; slices++) {
+            Slice slice = new Slice(bits, KeyHash.partition(from, bits));
+            Batch batch;
+            try {
+                batch = batches.ofEdits(
+                        edits, 0, List.of(), slice, bits < finestBits ? Batches.limitOfSlice() : _ -> {});
+            } catch (TooWideException _) {
+                bits++;
+                continue;
             }
-            Batch batch = batches.ofEdits(edits, 0, List.of(), slice);
             MergeCursor known = node.layers().open(fates, before.hash(), slice, ObjectStore.Lane.BULK);
             page.begin(known);
             batches.feed(batch, ready -> page.add(ready, rule));
             page.addForgottenBefore(null);
-            if (page.next != null) {
-                break;
+            if (page.next != null || slice.lastHash() == Slice.ALL.lastHash()) {
+                return new Page<>(page.items, page.next);
             }
+            from = slice.lastHash() + 1;
         }
-        return new Page<>(page.items, page.next);
+        return new Page<>(page.items, Page.cursor(from));
     }
 
     /** One thread at a time. */

@@ -13,6 +13,7 @@ import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import almanac.format.Table;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,12 +91,12 @@ record Round(
     }
 
     /** About the most memory that a partition takes. It is less only where all the files that it may read are small. */
-    long heldBytes(Settings.Sizes sizes) {
+    long heldBytes(Settings.Sizes sizes, boolean isCommitters) {
         long readable = table.bytes()
                 + replacement.file().bytes()
                 + Run.bytes(table.base().notes())
                 + Run.bytes(replacement.carried());
-        return Math.min(sizes.runFileBytes(), COPIES * readable);
+        return Math.min((isCommitters ? 1L : 2L) * sizes.runFileBytes(), COPIES * readable);
     }
 
     /** The same round, once the report is known to stop at that place or before. */
@@ -103,14 +104,14 @@ record Round(
         return new Round(table, replacement, soFar.withoutRuns(place), runs, named, corrects, leastBits);
     }
 
-    /** Throws {@link TooWideException} once it has more than {@code mostBytes} to write. Tasks only. */
+    /** Throws {@link TooWideException} once it has more than {@code mostBytes} to write, or a slice has too much to read. Tasks only. */
     Met meet(Node node, Batches batches, int index, long mostBytes) {
         Slice partition = new Slice(partitionBits(node.sizes()), index);
         Listing listing = new Listing(soFar.report(), node.sizes().sliceBytes(), partition);
         Meetings meetings = new Meetings(table, replacement, soFar, listing, corrects);
         long keys = 0;
         for (Slice slice : partition.split(sliceBits(node.sizes()))) {
-            Batch batch = read(batches, slice);
+            Batch batch = read(batches, slice, isFinest(node.sizes()) ? _ -> {} : Batches.limitOfSlice());
             keys += batch.keys.count();
             batches.feed(batch, ready -> meetings.hold(ready) <= mostBytes);
             if (meetings.bytes() > mostBytes) {
@@ -140,11 +141,12 @@ record Round(
                 .toList();
     }
 
-    private Batch read(Batches batches, Slice slice) {
+    private Batch read(Batches batches, Slice slice, IntConsumer meter) {
         List<Run> seen = corrects ? List.of() : soFar.seen();
         return named == null
-                ? batches.ofEdits(Run.layers(runs), after(), seen, slice)
-                : batches.ofNamed(Run.layers(runs), FileLayer.layersOf(named), walksEdits(), after(), seen, slice);
+                ? batches.ofEdits(Run.layers(runs), after(), seen, slice, meter)
+                : batches.ofNamed(
+                        Run.layers(runs), FileLayer.layersOf(named), walksEdits(), after(), seen, slice, meter);
     }
 
     private long after() {

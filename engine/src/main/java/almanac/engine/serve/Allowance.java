@@ -1,10 +1,13 @@
 package almanac.engine.serve;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
 import almanac.engine.admit.Charge;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Permits;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the lookups of one request share. Their answers stay on its charge until the caller closes that. The heavy ones go
@@ -16,6 +19,9 @@ public final class Allowance {
     final Charge charge;
     private final Permits heavy;
     private long measuredBytes;
+
+    /** Of the first heavy lookup that found no room. The others don't each wait as long again. */
+    private @Nullable Problem noRoom;
 
     public Allowance(Scheduler scheduler, Charge charge) {
         this.charge = charge;
@@ -33,7 +39,15 @@ public final class Allowance {
             if (measuredBytes > MAX_REPLY_BYTES) {
                 throw replyTooLarge();
             }
-            return heavyLookup.get();
+            if (noRoom != null) {
+                throw new AlmanacException(noRoom);
+            }
+            try {
+                return heavyLookup.get();
+            } catch (AlmanacException e) {
+                noRoom = e.code() == ErrorCode.TOO_MANY_REQUESTS ? e.problem() : null;
+                throw e;
+            }
         });
     }
 

@@ -9,8 +9,18 @@ public record Answer(long version, boolean stale, String copy, Schema schema, Ro
         return new Answer(version, stale, copy, schema, new Rows(bytes, rows.spans()));
     }
 
-    /** About the memory that it holds. */
+    /**
+     * About the memory that it holds. The columns' names may have been decoded for it alone, and its reply has them once more.
+     */
     public long bytes() {
-        return rows.bytes().length + (long) Long.BYTES * rows.spans().length;
+        return rows.bytes().length + (long) Long.BYTES * rows.spans().length + 2 * namesBytes();
+    }
+
+    long namesBytes() {
+        long bytes = 0;
+        for (String column : schema.columns()) {
+            bytes += column.length();
+        }
+        return bytes;
     }
 }

@@ -94,7 +94,9 @@ final class OwnCopies {
                 Answer light =
                         awaitLight(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, lookup.mostBytes());
                 refuseFormerTenant(lookup);
-                return new Relayed.Reply(light, 0, null, charge);
+                // The columns' names travel with the rows, and need room too.
+                return new Relayed.Reply(
+                        light == null || light.namesBytes() > lookup.mostBytes() ? null : light, 0, null, charge);
             }
             long[] needed = {0};
             Answer heavy = heavy(lookup.table(), lookup.keys(), lookup.minVersion(), charge, bytes -> {

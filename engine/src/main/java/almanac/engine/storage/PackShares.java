@@ -47,12 +47,21 @@ public final class PackShares {
     public static boolean erase(byte[] bytes, Choice choice) {
         boolean changed = false;
         for (Share share : of(bytes)) {
-            if (choice.includes(share.tag(), share.revision()) && !isZero(bytes, share.start(), share.end())) {
+            if (isDue(bytes, share, choice)) {
                 Arrays.fill(bytes, share.start(), share.end(), (byte) 0);
                 changed = true;
             }
         }
         return changed;
+    }
+
+    /** Whether {@link #erase} would change anything. */
+    public static boolean has(byte[] bytes, Choice choice) {
+        return of(bytes).stream().anyMatch(share -> isDue(bytes, share, choice));
+    }
+
+    private static boolean isDue(byte[] bytes, Share share, Choice choice) {
+        return choice.includes(share.tag(), share.revision()) && !isZero(bytes, share.start(), share.end());
     }
 
     /** A copy of a segment, with a pack in the gap that was left for it. */
@@ -72,22 +81,23 @@ public final class PackShares {
         if (position + bytes.length > segment.length) {
             return false;
         }
-        if (Arrays.equals(segment, position, position + bytes.length, bytes, 0, bytes.length)) {
+        if (isAt(segment, position, bytes, 0, bytes.length)) {
             return true;
         }
-        byte[] theirs = Arrays.copyOfRange(segment, position, position + bytes.length);
         int gapEnd = bytes.length;
         for (Share share : of(bytes)) {
-            Arrays.fill(theirs, share.end() + TRAILER_BYTES, gapEnd, (byte) 0);
-            gapEnd = share.start();
-            if (isZero(theirs, share.start(), share.end()) || isZero(bytes, share.start(), share.end())) {
-                System.arraycopy(bytes, share.start(), theirs, share.start(), share.end() - share.start());
+            boolean isErased = isZero(segment, position + share.start(), position + share.end())
+                    || isZero(bytes, share.start(), share.end());
+            if (!isAt(segment, position, bytes, isErased ? share.end() : share.start(), share.end() + TRAILER_BYTES)) {
+                return false;
             }
+            gapEnd = share.start();
         }
-        if (isZero(bytes, 0, gapEnd)) {
-            Arrays.fill(theirs, 0, gapEnd, (byte) 0);
-        }
-        return Arrays.equals(theirs, bytes);
+        return isZero(bytes, 0, gapEnd) || isAt(segment, position, bytes, 0, gapEnd);
+    }
+
+    private static boolean isAt(byte[] segment, int position, byte[] bytes, int from, int to) {
+        return Arrays.equals(segment, position + from, position + to, bytes, from, to);
     }
 
     /** From the last. Zeros lie where a pack was never saved. What release 0.1.0 wrote has no trailers, and ends the walk. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -83,16 +84,21 @@ public final class SliceReader {
 
     /** The newest value of each of the keys, which all lie in the slice. */
     public Values find(List<Layer> stack, Slice slice, KeyBatch keys) {
+        return find(stack, slice, keys, _ -> {});
+    }
+
+    /** The meter hears of the values' bytes, a few megabytes at a time and on any thread. It may throw to end the search. */
+    public Values find(List<Layer> stack, Slice slice, KeyBatch keys, IntConsumer meter) {
         Values values = new Values();
         if (keys.count() == 0 || stack.isEmpty()) {
             return values;
         }
         if (lane == Lane.PROMPT && keys.count() <= FEW_KEYS) {
-            findEach(stack, keys, values);
+            findEach(stack, keys, values, meter);
             return values;
         }
         List<CompletableFuture<Consumer<Values>>> searches =
-                stack.stream().map(layer -> search(layer, slice, keys)).toList();
+                stack.stream().map(layer -> search(layer, slice, keys, meter)).toList();
 
         List<Consumer<Values>> ready = searches.stream().map(scheduler::await).toList();
         return compute(() -> {
@@ -114,7 +120,7 @@ public final class SliceReader {
     }
 
     /** Reads what a layer needs of the store, beside the other layers. What it completes with adds the layer's values. */
-    private CompletableFuture<Consumer<Values>> search(Layer layer, Slice slice, KeyBatch keys) {
+    private CompletableFuture<Consumer<Values>> search(Layer layer, Slice slice, KeyBatch keys, IntConsumer meter) {
         return scheduler.spawn(() -> {
             Values stored = new Values();
             List<Consumer<Values>> searches = new ArrayList<>();
@@ -128,9 +134,15 @@ public final class SliceReader {
                 }
                 KeyedFile whole = inMemory(piece.file());
                 if (whole == null) {
+                    int before = stored.bytes();
                     findStored(piece, stored);
+                    meter.accept(stored.bytes() - before);
                 } else {
-                    searches.add(values -> values.findIn(whole, layer.kind(), keys, piece.from(), piece.to()));
+                    searches.add(values -> {
+                        int before = values.bytes();
+                        values.findIn(whole, layer.kind(), keys, piece.from(), piece.to());
+                        meter.accept(values.bytes() - before);
+                    });
                 }
             }
             return values -> searches.forEach(each -> each.accept(values));
@@ -192,9 +204,9 @@ public final class SliceReader {
         });
     }
 
-    private void findEach(List<Layer> stack, KeyBatch keys, Values values) {
+    private void findEach(List<Layer> stack, KeyBatch keys, Values values, IntConsumer meter) {
         List<Key> each = IntStream.range(0, keys.count()).mapToObj(keys::key).toList();
-        Map<Key, Value> found = layers.find(stack, each, lane);
+        Map<Key, Value> found = layers.metered(meter).find(stack, each, lane);
         for (int index = 0; index < each.size(); index++) {
             Value value = found.get(each.get(index));
             if (value != null) {

@@ -71,7 +71,7 @@ public final class Cleaner {
         this.strays = new Strays(node, writes);
         this.thinning = new Thinning(node);
         this.folder = new Folder(node);
-        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog());
+        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
         this.marks = new Marks(node);
     }
 

@@ -91,9 +91,10 @@ public final class Compactor {
         int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
         RunWriter output = new RunWriter(node, objects, hash, partitionBits)
                 .ofDifference(layers.stream().allMatch(layer -> layer.kind().isOfFile()));
-        String owner = isSmall(node, bytes) ? "(small merges)" : "(large merges)";
+        boolean isSmall = isSmall(node, bytes);
+        String owner = isSmall ? "(small merges)" : "(large merges)";
         for (Slice partition : Slice.ALL.split(partitionBits)) {
-            node.workspace().run(owner, COPIES * (bytes >> partitionBits), () -> {
+            node.workspace().run(owner, COPIES * (bytes >> partitionBits), isSmall, () -> {
                 RunBuffer records = new RunBuffer();
                 for (Slice slice : partition.split(bits)) {
                     Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);

@@ -2,6 +2,7 @@ package almanac.engine.upkeep;
 
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
+import almanac.engine.admit.Workspace;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Horizon;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
@@ -40,6 +42,7 @@ final class Eraser {
     private final Scheduler scheduler;
     private final ObjectStore store;
     private final Catalog catalog;
+    private final Workspace workspace;
 
     /** The erasures that the present pass over the segments is for, and the claims that it has dealt with. */
     private List<Versioned<Erasure>> pass = List.of();
@@ -49,7 +52,8 @@ final class Eraser {
 
     private final Map<Long, Label> labels = new HashMap<>();
 
-    Eraser(Scheduler scheduler, ObjectStore store, Catalog catalog) {
+    Eraser(Scheduler scheduler, ObjectStore store, Catalog catalog, Workspace workspace) {
+        this.workspace = workspace;
         this.scheduler = scheduler;
         this.store = store;
         this.catalog = catalog;
@@ -196,7 +200,7 @@ final class Eraser {
             PackShares.erase(erased, choice);
             return erased;
         });
-        return saved != null && !scheduler.await(scheduler.compute(() -> PackShares.erase(saved.clone(), choice)));
+        return saved != null && !scheduler.await(scheduler.compute(() -> PackShares.has(saved, choice)));
     }
 
     /**
@@ -205,8 +209,19 @@ final class Eraser {
      * @return its latest form, which is empty if it has none, or null if that can't be read back
      */
     private byte @Nullable [] saveAgain(long claim, long leastForm, UnaryOperator<byte[]> change) {
-        List<Listed> older = new ArrayList<>(
-                Listings.byOwner(scheduler, store, ObjectNames.segment(claim)).getOrDefault(claim, List.of()));
+        List<Listed> forms =
+                Listings.byOwner(scheduler, store, ObjectNames.segment(claim)).getOrDefault(claim, List.of());
+        long bytes = forms.stream().mapToLong(Listed::length).max().orElse(0);
+        return workspace
+                .with(
+                        Folder.OWNER,
+                        Folder.COPIES * bytes,
+                        () -> Optional.ofNullable(saveAgain(forms, leastForm, change)))
+                .orElse(null);
+    }
+
+    private byte @Nullable [] saveAgain(List<Listed> forms, long leastForm, UnaryOperator<byte[]> change) {
+        List<Listed> older = new ArrayList<>(forms);
         byte[] content = null;
         while (content == null && !older.isEmpty()) {
             content = read(older.getLast());

@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * unless the {@link Eraser} needs it gone.
  */
 final class Folder {
+    /** In the workspace, of steps that hold a segment as it was and as it is saved. */
+    static final String OWNER = "(segments)";
+
+    static final int COPIES = 2;
+
     private static final int READS_AT_ONCE = 64;
 
     private final Node node;
@@ -52,7 +57,12 @@ final class Folder {
 
     /** The claim is known to be closed, so every pack that a snapshot can name is in a listing made now. */
     void fold(long claim) {
-        Map<Listed, byte[]> packs = readPacks(claim);
+        List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
+        long bytes = listed.stream().mapToLong(Listed::length).sum();
+        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, readPacks(claim, listed)));
+    }
+
+    private void fold(long claim, Map<Listed, byte[]> packs) {
         if (packs.isEmpty()) {
             return;
         }
@@ -77,8 +87,7 @@ final class Folder {
         Listings.delete(node, List.copyOf(packs.keySet()));
     }
 
-    private Map<Listed, byte[]> readPacks(long claim) {
-        List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
+    private Map<Listed, byte[]> readPacks(long claim, List<Listed> listed) {
         Map<Listed, byte[]> packs = new LinkedHashMap<>();
         Tasks.forEach(node.scheduler(), listed.size(), READS_AT_ONCE, index -> {
             try {

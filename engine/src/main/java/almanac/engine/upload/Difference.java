@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.Node;
+import almanac.engine.admit.Workspace;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
 import almanac.engine.task.Tasks;
@@ -47,9 +48,6 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class Difference {
     private static final int AT_ONCE = 32;
-    /** A partition is in buffers that grow, with a hash for each row, and then in its file. */
-    private static final int COPIES = 4;
-
     private static final int LOOKUP_BYTES = 4 << 20;
     private static final int KEYS_AT_ONCE = 256;
     private static final int GONE_AT_ONCE = 32 << 10;
@@ -69,6 +67,7 @@ final class Difference {
 
     private final Duplicates duplicates;
     private final RecordSorter fresh;
+    private final long spareBytes;
 
     // The threads that compare share what follows.
     /** The previous file's keys that are among the new rows and not among those repeated: those with a number. */
@@ -78,7 +77,15 @@ final class Difference {
 
     private final LongAdder changed = new LongAdder();
 
-    Difference(Node node, PreviousFile.Open previous, Repeats repeats, Duplicates duplicates, RowSet rows) {
+    /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. */
+    Difference(
+            Node node,
+            PreviousFile.Open previous,
+            Repeats repeats,
+            Duplicates duplicates,
+            RowSet rows,
+            long spareBytes) {
+        this.spareBytes = spareBytes;
         this.node = node;
         this.previous = previous;
         this.view = previous.local().view();
@@ -89,7 +96,7 @@ final class Difference {
         changed.add(kept.getLongCardinality());
         this.duplicates = duplicates;
         this.fresh = sorterFor(rows.recordBytes());
-        SortedRows.addAll(node, rows, duplicates, fresh);
+        SortedRows.addAll(node, rows, duplicates, fresh, spareBytes);
     }
 
     /** About how many bytes of records are new, or else of the previous rows that aren't repeated. */
@@ -297,7 +304,7 @@ final class Difference {
                 }));
     }
 
-    /** The files of a sorter's keys. Each partition is one thread's work, and holds its room until it is saved. */
+    /** The files of a sorter's keys. Each partition is one thread's work. */
     private Run runOf(
             RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved, BiConsumer<Slice, RunBuffer> work) {
         long bytes = keys.bytes();
@@ -309,16 +316,12 @@ final class Difference {
         Tasks.forEach(
                 node.scheduler(),
                 1 << bits,
-                AT_ONCE,
-                partition -> node.workspace()
-                        .run(
-                                "(differences)",
-                                COPIES * (bytes >> bits),
-                                () -> run.add(partition, previous.local().compute(() -> {
-                                    RunBuffer out = new RunBuffer();
-                                    work.accept(new Slice(bits, partition), out);
-                                    return out;
-                                }))));
+                Workspace.atOnce(spareBytes, Workspace.PARTITION_COPIES * (bytes >> bits), AT_ONCE),
+                partition -> run.add(partition, previous.local().compute(() -> {
+                    RunBuffer out = new RunBuffer();
+                    work.accept(new Slice(bits, partition), out);
+                    return out;
+                })));
         return run.finish();
     }
 }

@@ -18,6 +18,7 @@ import almanac.format.Schema;
 import almanac.format.StandingRows;
 import almanac.format.Table;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -37,14 +38,15 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
             return null;
         }
         PreviousFile.Open previous = arrivals.previous.open(table);
+        LongFunction<Difference.Result> compare = spareBytes -> new Difference(
+                        node, previous, repeats, upload.options().duplicates(), fresh, spareBytes)
+                .write(table.isCountSure(), objects, saved -> {
+                    if (!upload.options().dryRun()) {
+                        arrivals.staging.add(List.of(saved));
+                    }
+                });
         Difference.Result result = (bytes <= node.sizes().keyedBytes() ? workshop.sorts() : workshop.largeSorts())
-                .with(() -> new Difference(
-                                node, previous, repeats, upload.options().duplicates(), fresh)
-                        .write(table.isCountSure(), objects, saved -> {
-                            if (!upload.options().dryRun()) {
-                                arrivals.staging.add(List.of(saved));
-                            }
-                        }));
+                .with(() -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
         return repeats.isEmpty() && result.run().bytes() > room
                 ? null
                 : Replacement.ofDifference(schema, result.run(), result.changes(), result.rows(), endsWithLineBreak);

@@ -14,6 +14,7 @@ import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.task.Permits;
 import almanac.format.FileLayer;
+import almanac.format.FileRef;
 import almanac.format.FileSet;
 import almanac.format.RowFile;
 import almanac.format.RowSet;
@@ -22,14 +23,13 @@ import almanac.format.Slice;
 import almanac.format.StandingRows;
 import almanac.format.Table;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +55,9 @@ public final class Folds {
             return Boolean.class;
         }
     }
+
+    /** Some of a file's rows, and about how many bytes they have once packed. */
+    private record Piece(long bytes, Function<StandingRows, List<RowFile.Frames>> read) {}
 
     private final Node node;
     private final Writes writes;
@@ -104,18 +107,24 @@ public final class Folds {
                         sizes.rowFileBytes(),
                         sizes.keyedBytes(),
                         file -> staging.offer(file, seed))) {
-            Deque<CompletableFuture<List<RowFile.Frames>>> ahead = new ArrayDeque<>();
-            for (Function<StandingRows, List<RowFile.Frames>> piece : piecesOf(source)) {
+            for (List<Piece> pieces : piecesOf(source).stream()
+                    .gather(Gatherers.windowFixed(THREADS))
+                    .toList()) {
                 if (!node.catalog().holds(claim.guard())) {
                     throw ErrorCode.UNAVAILABLE.because("The rewrite of " + name + " lost its claim.");
                 }
-                ahead.add(node.scheduler()
-                        .spawn(() -> local.compute(() -> piece.apply(new StandingRows(local.view())))));
-                if (ahead.size() == THREADS) {
-                    node.await(ahead.remove()).forEach(writer::add);
-                }
+                long bytes = pieces.stream().mapToLong(Piece::bytes).sum();
+                node.workspace()
+                        .run(
+                                name.tenant(),
+                                bytes,
+                                () -> pieces.stream()
+                                        .map(piece -> node.scheduler()
+                                                .spawn(() -> local.compute(
+                                                        () -> piece.read().apply(new StandingRows(local.view())))))
+                                        .toList()
+                                        .forEach(frames -> node.await(frames).forEach(writer::add)));
             }
-            ahead.forEach(piece -> node.await(piece).forEach(writer::add));
             rows = new RowSet(writer.finish());
         }
         if (table.isCountSure() && rows.rows() != source.rows()) {
@@ -139,13 +148,15 @@ public final class Folds {
         return file.withErasedRows(source.erasedRows());
     }
 
-    private List<Function<StandingRows, List<RowFile.Frames>>> piecesOf(FileLayer source) {
-        List<Function<StandingRows, List<RowFile.Frames>>> pieces = new ArrayList<>();
-        IntStream.range(0, source.rowSet().files().size())
-                .forEach(number -> pieces.add(rows -> rows.ofRowFile(number, _ -> true)));
-        Slice.ALL
-                .split(Slice.bitsFor(source.layers(), node.sizes().sliceBytes()))
-                .forEach(slice -> pieces.add(rows -> rows.ofKeyed(slice)));
+    private List<Piece> piecesOf(FileLayer source) {
+        List<Piece> pieces = new ArrayList<>();
+        List<FileRef> files = source.rowSet().files();
+        IntStream.range(0, files.size())
+                .forEach(number ->
+                        pieces.add(new Piece(files.get(number).length(), rows -> rows.ofRowFile(number, _ -> true))));
+        int bits = Slice.bitsFor(source.layers(), node.sizes().sliceBytes());
+        long keyedBytes = source.keyed().bytes() + Run.bytes(source.differences());
+        Slice.ALL.split(bits).forEach(slice -> pieces.add(new Piece(keyedBytes >> bits, rows -> rows.ofKeyed(slice))));
         return pieces;
     }
 

@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.Node;
+import almanac.engine.admit.Workspace;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.rewrite.Merged;
 import almanac.engine.serve.CopiedFile;
@@ -40,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns a merge's rows into a run over the previous file. It reads that only by key, through the copies. Tasks only. */
 final class MergeBuilder {
     private static final int AT_ONCE_BITS = 3;
-    /** A partition is in buffers that grow, with a hash for each row, and then in its files. */
-    private static final int COPIES = 4;
+    /** Rows that stay sorted in memory are outside the workspace, so they have only this part of a difference's room. */
+    private static final int SORTED_PART = 8;
 
     private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
 
@@ -112,14 +113,14 @@ final class MergeBuilder {
     }
 
     private Run write(RowSet rows, ObjectWriter objects) {
-        long memoryBytes =
-                Math.min(workshop.differenceBytes(), 4L * node.sizes().keyedBytes());
-        SortedRows sorted =
-                new SortedRows(node, table.hash(), upload.options().duplicates(), rows, memoryBytes, objects);
+        long memoryBytes = Math.min(
+                workshop.differenceBytes() / SORTED_PART, 4L * node.sizes().keyedBytes());
+        SortedRows sorted = new SortedRows(
+                node, upload.table().tenant(), table.hash(), upload.options().duplicates(), rows, memoryBytes, objects);
         int bitsForSize = Slice.bitsToSplit(rows.recordBytes(), node.sizes().runFileBytes() / 4);
         int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits).ofDifference(true);
-        long partitionBytes = COPIES * (rows.recordBytes() >> runBits)
+        long partitionBytes = Workspace.PARTITION_COPIES * (rows.recordBytes() >> runBits)
                 + (upload.options().dryRun() ? node.sizes().runFileBytes() : 0);
         RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
         Tasks.forEach(

@@ -72,7 +72,7 @@ final class RowFileWriter implements AutoCloseable {
     /** Throws if a save has failed. */
     void saveWhatIsDue() {
         settle(SAVES_AT_ONCE);
-        boolean crowded = outbox.isCrowded() && recordBytes > fileBytes / LEAST_FILE_SHARE;
+        boolean crowded = recordBytes > fileBytes / LEAST_FILE_SHARE && outbox.staysCrowded();
         if (crowded || recordBytes > heldBackBytes) {
             heldBackBytes = 0;
             while (recordBytes >= fileBytes || rows >= MAX_FILE_ROWS || (crowded && rows > 0)) {
@@ -110,8 +110,10 @@ final class RowFileWriter implements AutoCloseable {
         List<RowFile.Frames> content = takeFile();
         saves.add(outbox.send(
                 content.stream().mapToLong(RowFile.Frames::packedBytes).sum(), () -> {
-                    FileRef saved = objects.save(
-                            Address.Kind.BASE, scheduler.await(scheduler.compute(() -> RowFile.seal(content))));
+                    FileRef sealed = scheduler.await(scheduler.compute(() -> RowFile.seal(content)));
+                    // The outbox counts these bytes once.
+                    content.clear();
+                    FileRef saved = objects.save(Address.Kind.BASE, sealed);
                     onSaved.accept(saved);
                     return saved;
                 }));

@@ -8,6 +8,7 @@ import almanac.engine.KeyChoice;
 import almanac.engine.Limits;
 import almanac.engine.Node;
 import almanac.engine.Problem;
+import almanac.engine.admit.Workspace;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.RowParser;
@@ -93,19 +94,21 @@ final class SavedParts {
                 .toArray();
         try (RowFileWriter files = workflow.writer()) {
             for (FileRef file : part.files()) {
-                byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
-                files.add(node.compute(() -> {
-                    RowFile.Packer packer = new RowFile.Packer();
-                    RowFile.read(file, packed, at -> {
-                        while (at.next()) {
-                            List<String> row = from.row(new String(at.key(), UTF_8), Cells.decode(at.value()));
-                            List<String> moved =
-                                    Arrays.stream(places).mapToObj(row::get).toList();
-                            packer.add(checkedKey(moved, to, number), Cells.encode(to.cellsOf(moved)));
-                        }
-                    });
-                    return packer.take();
-                }));
+                node.workspace().run(Workspace.ROW_FILES, 2L * file.length(), () -> {
+                    byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
+                    files.add(node.compute(() -> {
+                        RowFile.Packer packer = new RowFile.Packer();
+                        RowFile.read(file, packed, at -> {
+                            while (at.next()) {
+                                List<String> row = from.row(new String(at.key(), UTF_8), Cells.decode(at.value()));
+                                List<String> moved =
+                                        Arrays.stream(places).mapToObj(row::get).toList();
+                                packer.add(checkedKey(moved, to, number), Cells.encode(to.cellsOf(moved)));
+                            }
+                        });
+                        return packer.take();
+                    }));
+                });
             }
             return new Received(files.finish(), part.rows(), part.lines(), part.totals(), null, part.dialect());
         }

@@ -38,14 +38,25 @@ final class SortedRows {
     /** In the file's order. */
     private final List<Layer> spilled = new ArrayList<>();
 
-    SortedRows(Node node, KeyHash hash, Duplicates duplicates, RowSet rows, long memoryBytes, ObjectWriter objects) {
+    SortedRows(
+            Node node,
+            String tenant,
+            KeyHash hash,
+            Duplicates duplicates,
+            RowSet rows,
+            long memoryBytes,
+            ObjectWriter objects) {
         this.node = node;
         this.hash = hash;
         this.duplicates = duplicates;
-        List<RowSet> batches = batches(rows, memoryBytes);
-        inMemory = batches.size() > 1 ? null : sort(rows);
-        if (inMemory == null) {
-            batches.forEach(batch -> spill(batch, objects));
+        if (rows.recordBytes() <= memoryBytes) {
+            inMemory = node.workspace().sorting(tenant, rows.recordBytes(), spareBytes -> sort(rows, spareBytes));
+        } else {
+            inMemory = null;
+            for (RowSet batch : batches(rows, memoryBytes)) {
+                spilled.addAll(node.workspace()
+                        .sorting(tenant, batch.recordBytes(), spareBytes -> spill(batch, spareBytes, objects)));
+            }
         }
     }
 
@@ -86,33 +97,33 @@ final class SortedRows {
         return batches.stream().map(RowSet::new).toList();
     }
 
-    private RecordSorter sort(RowSet rows) {
+    private RecordSorter sort(RowSet rows, long spareBytes) {
         int sliceBytes = Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes());
         RecordSorter sorter = new RecordSorter(hash, Slice.bitsToSplit(rows.recordBytes(), sliceBytes));
-        addAll(node, rows, duplicates, sorter);
+        addAll(node, rows, duplicates, sorter, spareBytes);
         return sorter;
     }
 
-    static void addAll(Node node, RowSet rows, Duplicates duplicates, RecordSorter sorter) {
+    /** Within {@link Workspace#sorting}, which gives {@code spareBytes}. */
+    static void addAll(Node node, RowSet rows, Duplicates duplicates, RecordSorter sorter, long spareBytes) {
+        int longest = rows.files().stream().mapToInt(FileRef::length).max().orElse(0);
         // Their order counts only where duplicates are allowed.
-        int atOnce = duplicates == Duplicates.REFUSE ? READS_AT_ONCE : 1;
+        int atOnce = duplicates == Duplicates.REFUSE ? Workspace.atOnce(spareBytes, longest, READS_AT_ONCE) : 1;
         Tasks.forEach(node.scheduler(), rows.files().size(), atOnce, index -> {
             FileRef file = rows.files().get(index);
-            node.workspace().run(Workspace.ROW_FILES, file.length(), () -> {
-                byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
-                node.compute(() -> {
-                    RowFile.read(file, packed, sorter::addAll);
-                    return true;
-                });
+            byte[] packed = node.await(node.files().readOnce(file, Lane.BULK));
+            node.compute(() -> {
+                RowFile.read(file, packed, sorter::addAll);
+                return true;
             });
         });
     }
 
-    private void spill(RowSet batch, ObjectWriter objects) {
-        RecordSorter sorter = sort(batch);
+    private List<Layer> spill(RowSet batch, long spareBytes, ObjectWriter objects) {
+        RecordSorter sorter = sort(batch, spareBytes);
         int bits = Math.min(
                 sorter.bits(),
-                Slice.bitsToSplit(batch.recordBytes(), node.sizes().runFileBytes()));
+                Slice.bitsToSplit(batch.recordBytes(), node.sizes().runFileBytes() / Workspace.PARTITION_COPIES));
         RunWriter run = new RunWriter(node, () -> objects, hash, bits);
         for (Slice partition : Slice.ALL.split(bits)) {
             run.add(partition.index(), node.compute(() -> {
@@ -125,6 +136,6 @@ final class SortedRows {
                 return records;
             }));
         }
-        spilled.addAll(FileLayer.layersOf(List.of(run.finish())));
+        return FileLayer.layersOf(List.of(run.finish()));
     }
 }

@@ -34,7 +34,7 @@ record Workshop(
                 budget,
                 new Outbox(
                         node.scheduler(),
-                        Math.max(memoryBytes, 4L * node.sizes().rowFileBytes())),
+                        Math.max(memoryBytes, 2L * node.sizes().rowFileBytes())),
                 new Permits(node.scheduler(), sorts),
                 new Permits(node.scheduler(), 1),
                 Math.max(memoryBytes, node.sizes().keyedBytes()),

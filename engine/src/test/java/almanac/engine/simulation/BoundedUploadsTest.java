@@ -9,20 +9,27 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.Leases;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
+import almanac.engine.serve.Allowance;
+import almanac.engine.serve.Answer;
+import almanac.engine.serve.Lookups;
+import almanac.engine.storage.ObjectNames;
 import almanac.engine.upload.Part;
 import almanac.engine.upload.UploadResult;
+import almanac.format.Keys;
 import almanac.format.Run;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,19 +138,17 @@ class BoundedUploadsTest {
     void rebaseAndSortWaitForRoomInTheBuildersWorkspaceAndOtherTenantsDoNot() {
         Scene.small(scene -> {
             patchWideRows(scene);
-            CompletableFuture<Boolean> release = new CompletableFuture<>();
-            scene.front.serve(engine -> engine.node()
-                    .workspace()
-                    .with(TABLE.tenant(), Long.MAX_VALUE, () -> engine.node().await(release)));
+            Leases leases = scene.front.engine.node().workspace().leases();
+            Leases.Lease quarter = leases.ask(TABLE.tenant(), leases.bytes() / 4, false);
 
             CompletableFuture<Long> rebased = scene.start(scene.upload(TABLE, "", file("gone")));
             CompletableFuture<Long> sorted =
-                    scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(5000))));
-            scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(5000))));
+                    scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(1500))));
+            scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(1500))));
             scene.outside.sleep(2000);
             assertThat(List.of(rebased, sorted)).noneMatch(CompletableFuture::isDone);
 
-            release.complete(true);
+            release(scene.front, List.of(quarter));
             assertThat(scene.outside.await(rebased)).isEqualTo(3);
             assertThat(scene.outside.await(sorted)).isEqualTo(1);
         });
@@ -154,20 +159,106 @@ class BoundedUploadsTest {
         Scene.small(scene -> {
             scene.replace("", file("1"));
             scene.patch("k0", "a=ok");
-            CompletableFuture<Boolean> release = new CompletableFuture<>();
-            for (String other : List.of("one", "two")) {
-                scene.committer()
-                        .serve(engine -> engine.node()
-                                .workspace()
-                                .with(other, Long.MAX_VALUE, () -> engine.node().await(release)));
-            }
+            List<Leases.Lease> all = fillWorkspace(scene.committer());
 
             CompletableFuture<Long> upload = scene.start(scene.upload(TABLE, "", file("2")));
             scene.outside.sleep(1000);
             assertThat(upload).isNotDone();
 
-            release.complete(true);
+            release(scene.committer(), all);
             assertThat(scene.outside.await(upload)).isEqualTo(3);
+        });
+    }
+
+    private static List<Leases.Lease> fillWorkspace(Machine machine) {
+        Leases leases = machine.engine.node().workspace().leases();
+        return List.of(leases.ask("heavy", Long.MAX_VALUE, false), leases.ask("prompt", leases.bytes() / 4, true));
+    }
+
+    private static void release(Machine machine, List<Leases.Lease> leases) {
+        machine.serve(_ -> {
+            leases.forEach(Leases.Lease::close);
+            return true;
+        });
+    }
+
+    @Test
+    void smallUploadPassesHeavyWorkThatHoldsTheWorkspace() {
+        Scene.small(scene -> {
+            scene.replace("", file("1"));
+            scene.patch("k0", "a=ok");
+            for (Machine machine : List.of(scene.front, scene.committer())) {
+                List.of("one", "two")
+                        .forEach(owner ->
+                                machine.engine.node().workspace().leases().ask(owner, Long.MAX_VALUE, false));
+            }
+
+            CompletableFuture<Long> upload = scene.start(scene.upload(TABLE, "", file("2")));
+            scene.outside.sleep(1000);
+
+            assertThat(upload).isCompletedWithValue(3L);
+        });
+    }
+
+    @Test
+    void cleanerJoinsPacksWithinTheWorkspace() {
+        Scene.large(scene -> {
+            scene.replace("", "id,a", "k,1");
+            List<Machine> builders = scene.cluster.machines.stream()
+                    .filter(machine -> machine.engine.node().id().startsWith("build"))
+                    .toList();
+            List<List<Leases.Lease>> held =
+                    builders.stream().map(BoundedUploadsTest::fillWorkspace).toList();
+            List<String> segments = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("put " + ObjectNames.SEGMENTS)) {
+                    segments.add(message.what());
+                }
+            });
+            scene.patch("k", "a=2");
+            long rounds = 4 * scene.front.engine.node().settings().cleaningMillis();
+
+            scene.outside.sleep(rounds);
+            assertThat(segments).isEmpty();
+
+            IntStream.range(0, builders.size()).forEach(index -> release(builders.get(index), held.get(index)));
+            scene.outside.sleep(rounds);
+            assertThat(segments).isNotEmpty();
+        });
+    }
+
+    @Test
+    void rebaseStopsReadingASliceWhoseEditedRowsAreFarWiderThanTheAverage() {
+        Scene.small(scene -> {
+            int wide = 60;
+            scene.replace(
+                    "",
+                    Stream.concat(
+                                    Stream.of("id,a,b"),
+                                    IntStream.range(0, 20_000)
+                                            .mapToObj(row -> "k" + row + ",1," + (row < wide ? WIDE.repeat(5) : "")))
+                            .toArray(String[]::new));
+            IntStream.range(0, wide).forEach(row -> scene.patch("k" + row, "a=ok"));
+            String committer = scene.committer().engine.node().id();
+            List<String> reads = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.from().equals(committer) && message.what().startsWith("get base/")) {
+                    reads.add(message.what());
+                }
+            });
+
+            Ask ask = scene.upload(TABLE, "allow_shrink=true", file("short"));
+
+            UploadResult result = scene.call(engine -> Scene.replace(
+                    engine,
+                    ask,
+                    ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false)));
+
+            assertThat(result.edits().kept()).isEqualTo(wide);
+            assertThat(reads)
+                    .as("the committer's reads of the file")
+                    .isNotEmpty()
+                    .hasSizeLessThan(2 * wide);
         });
     }
 
@@ -190,6 +281,56 @@ class BoundedUploadsTest {
                             .editMarks(TABLE, List.of("k"), engine.budget().open("acme"))));
             others.close();
             describe.run();
+        });
+    }
+
+    @Test
+    void lookupsAreChargedForTheColumnsThatTheirAnswersHold() {
+        Scene.small(scene -> {
+            String names = IntStream.range(0, 400)
+                    .mapToObj(column -> column + "n".repeat(1000))
+                    .collect(Collectors.joining(","));
+            long version =
+                    scene.replace("", "id," + names, "k" + ",1".repeat(400)).version();
+            Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k")), version, 2000);
+            for (Machine machine : scene.cluster.machines) {
+                Charge charge = machine.engine.budget().open("acme");
+                Supplier<Answer> ask = () -> scene.outside.await(machine.serve(engine -> engine.lookups()
+                        .lookup(lookup, new Allowance(engine.node().scheduler(), charge))));
+                Charge others = machine.engine.budget().open("others");
+                others.force(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (300 << 10));
+
+                assertRefused(
+                        ErrorCode.TOO_MANY_REQUESTS, () -> assertThat(ask.get()).isNull());
+
+                others.close();
+                assertThat(ask.get().rows().found(0)).isTrue();
+                assertThat(charge.bytes()).isGreaterThan(names.length());
+            }
+        });
+    }
+
+    @Test
+    void heavyLookupsOfOneRequestDoNotEachWaitForRoom() {
+        Scene.small(scene -> {
+            long version = scene.replace("", "id,a", "k," + WIDE.repeat(5)).version();
+            Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k")), version, 2000);
+            scene.front
+                    .engine
+                    .budget()
+                    .open("others")
+                    .force(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (4 << 20));
+            Allowance allowance = new Allowance(
+                    scene.front.engine.node().scheduler(),
+                    scene.front.engine.budget().open("acme"));
+
+            List<CompletableFuture<Answer>> answers = Stream.generate(
+                            () -> scene.front.serve(engine -> engine.lookups().lookup(lookup, allowance)))
+                    .limit(10)
+                    .toList();
+            scene.outside.sleep(3000);
+
+            assertThat(answers).allMatch(CompletableFuture::isCompletedExceptionally);
         });
     }
 
@@ -231,15 +372,10 @@ class BoundedUploadsTest {
         Scene.small(scene -> {
             scene.replace("", file(WIDE));
             scene.delete("k0");
-            CompletableFuture<Boolean> release = new CompletableFuture<>();
-            for (String owner : List.of(TABLE.tenant(), "(small merges)")) {
-                scene.front.serve(engine -> engine.node()
-                        .workspace()
-                        .with(owner, Long.MAX_VALUE, () -> engine.node().await(release)));
-            }
             TableName edited = new TableName("other", "t");
             scene.send(scene.upload(edited, "", "id,a", "k,1"));
             long version = scene.send(scene.edit(edited, Edit.Op.PUT, "k", "a=2"));
+            List<Leases.Lease> all = fillWorkspace(scene.front);
 
             CompletableFuture<Long> restore = scene.start(
                     scene.auditor.ask(scene.auditor.ledger(edited), new Intent.Restore(version, null, null, false)));
@@ -254,7 +390,7 @@ class BoundedUploadsTest {
                     .filteredOn(claim -> claim.get().pinned() != null)
                     .hasSize(2);
 
-            release.complete(true);
+            release(scene.front, all);
             assertThat(scene.outside.await(restore)).isEqualTo(version + 1);
             purges.forEach(scene.outside::await);
         });

@@ -3,6 +3,7 @@ package almanac.engine.simulation;
 import almanac.engine.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Scheduler;
+import almanac.engine.rewrite.TooWideException;
 import almanac.engine.task.Troubles;
 import almanac.format.CorruptFileException;
 import java.util.concurrent.CompletableFuture;
@@ -131,7 +132,7 @@ final class Life implements Scheduler {
     private <T> void complete(CompletableFuture<T> result, Supplier<T> work) {
         try {
             result.complete(work.get());
-        } catch (AlmanacException | MissingObjectException e) {
+        } catch (AlmanacException | MissingObjectException | TooWideException e) {
             result.completeExceptionally(e);
         } catch (CorruptFileException e) {
             if (world.hasDamage) {

@@ -135,8 +135,14 @@ public final class RunningNode implements AutoCloseable {
             int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
             int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
             int comparingThreads = (int) cluster.setting("build_threads", Math.max(threads, cores * 3 / 8));
+            long heapBytes = Runtime.getRuntime().maxMemory();
             parser = own(new ParallelRowParser(
-                    threads, comparingThreads, Runtime.getRuntime().maxMemory() / 4, folder));
+                    threads,
+                    comparingThreads,
+                    heapBytes / 16,
+                    heapBytes / 4,
+                    shared.workspace().leases(),
+                    folder));
         }
         CopyFolder disk = new CopyFolder(
                 folderOfCopies(self, folder),

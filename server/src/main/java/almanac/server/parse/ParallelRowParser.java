@@ -2,6 +2,7 @@ package almanac.server.parse;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.admit.Leases;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.FileFormat;
@@ -16,9 +17,13 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     private final PageMemory pages;
     private final Spools spools;
 
-    /** All uploads share {@code memoryBytes}, and Parquet files as much again for their pages. They wait in the folder. */
-    public ParallelRowParser(int threads, int comparingThreads, long memoryBytes, Path spoolFolder) {
-        pages = new PageMemory(memoryBytes);
+    /**
+     * All uploads share {@code memoryBytes}. A Parquet file waits in the folder, and each of its row groups may take up to
+     * {@code pageBytes} of the workspace.
+     */
+    public ParallelRowParser(
+            int threads, int comparingThreads, long memoryBytes, long pageBytes, Leases workspace, Path spoolFolder) {
+        pages = new PageMemory(pageBytes, workspace);
         spools = new Spools(spoolFolder);
         lanes = new Lanes(threads, comparingThreads);
         memory = new TextMemory(memoryBytes, threads);

@@ -66,12 +66,12 @@ final class ParquetReader implements ThreadedSource.Reader {
             spools.append(spool, ByteBuffer.wrap(next.array(), next.from(), next.length()), disk);
         }
         long bytes = Footer.memoryFor(spool);
-        pages.take(bytes, source::checkOpen);
+        Runnable giveBack = pages.take(bytes, source::checkOpen);
         try {
             footer = Footer.read(spool);
             return ColumnNames.checked(footer.names(), mostColumns, CsvFault::ofFile);
         } finally {
-            pages.giveBack(bytes);
+            giveBack.run();
         }
     }
 
@@ -130,12 +130,13 @@ final class ParquetReader implements ThreadedSource.Reader {
         private final Executor lane;
         private CompletableFuture<Decoded<T>> last = new CompletableFuture<>();
         private volatile boolean released;
+        private Runnable giveBack = () -> {};
 
         Group(GroupRows rows, Supplier<RowParser.Handler<T>> handlers) {
             this.rows = rows;
             this.handlers = handlers;
             chunkBytes = (int) Math.min(source.memory.chunkBytes(), rows.likelyBytes() + 4096);
-            long share = Math.min(rows.likelyBytes(), pages.limitBytes() / 2 / source.lanes.threads);
+            long share = Math.min(rows.likelyBytes(), pages.shareBytes() / 2 / source.lanes.threads);
             depth = (int) (share / chunkBytes) + 1;
             lane = rows.likelyBytes() <= TextMemory.SMALL_UPLOAD_BYTES
                             && requireNonNull(footer).groups().size() == 1
@@ -145,11 +146,11 @@ final class ParquetReader implements ThreadedSource.Reader {
 
         /** Only a file's first group in memory waits for it, so that no two files wait for each other. */
         boolean start(boolean mayWait) {
-            if (mayWait) {
-                pages.take(memoryBytes(), source::checkOpen);
-            } else if (!pages.tryTake(memoryBytes())) {
+            Runnable taken = mayWait ? pages.take(memoryBytes(), source::checkOpen) : pages.tryTake(memoryBytes());
+            if (taken == null) {
                 return false;
             }
+            giveBack = taken;
             last = CompletableFuture.supplyAsync(this::decode, lane);
             ahead.add(last);
             while (ahead.size() < depth) {
@@ -175,7 +176,7 @@ final class ParquetReader implements ThreadedSource.Reader {
 
         void release() {
             released = true;
-            last.whenComplete((_, _) -> pages.giveBack(memoryBytes()));
+            last.whenComplete((_, _) -> giveBack.run());
         }
 
         private long memoryBytes() {

@@ -1,14 +1,17 @@
 package almanac.server.store;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,22 +19,33 @@ import org.jspecify.annotations.Nullable;
  * alone. One that trails by too much is left to repair, unless the put turns out to need it.
  *
  * <p>A large bulk object is sent to one holder, and the others pull it from there. So an upload crosses its builder's
- * link once, and not three times. Whenever that fails, the object is sent directly.
+ * link once, and not three times. If that fails while the put is undecided, the object is sent directly.
  */
 final class MajorityPut {
     private static final int OVERHEAD_BYTES = 4096;
     private static final long FIRST_HOLDERS_SILENCE_MILLIS = 1000;
 
+    /** Of bulk puts, for each node that trails. */
+    private static final long MAX_TRAILING_BYTES = 512 << 20;
+
+    private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
     private final Line line;
     private final Lane lane;
     private final String name;
     private final byte[] prefix;
-    private final byte[] content;
+    private final int length;
     private final int majority;
     private final List<Replica> holders;
     private final List<Replica> sending = new ArrayList<>();
     private final List<Replica> heldBack = new ArrayList<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
+    /** Those that were sent the content itself, which stays in memory until they answer. */
+    private final Set<Replica> sentContent = new HashSet<>();
+
+    /** Null once the put is decided, when its caller no longer counts that memory. */
+    private byte @Nullable [] content;
+
     private volatile long startNanos;
     private @Nullable Replica source;
     private boolean decided;
@@ -44,6 +58,7 @@ final class MajorityPut {
         this.name = name;
         this.prefix = Seal.prefixOf(name, content, System.currentTimeMillis());
         this.content = content;
+        this.length = content.length;
         this.majority = placement.majority();
         this.holders = placement.holders(name);
     }
@@ -52,19 +67,23 @@ final class MajorityPut {
         startNanos = System.nanoTime();
         Replica first =
                 holders.stream().filter(holder -> !isBehind(holder)).findFirst().orElse(null);
-        if (lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES || majority == 1 || first == null) {
+        if (lane == Lane.PROMPT || length <= Stored.MAX_SMALL_BYTES || majority == 1 || first == null) {
             sendToTheRest(null);
         } else {
             LongPredicate patience = patience(first).or(_ -> first.silentMillis() > FIRST_HOLDERS_SILENCE_MILLIS);
-            line.put(first.node(), name, prefix, content, patience)
+            line.put(first.node(), name, prefix, requireNonNull(content), patience)
                     .whenComplete((_, failed) -> sendToTheRest(failed == null ? first : null));
         }
         return result;
     }
 
     private boolean isBehind(Replica holder) {
-        long maxTrailingBytes = lane == Lane.PROMPT ? 32 << 20 : 512 << 20;
-        return holder.isSuspect() || holder.trailingBytes(lane).get() > maxTrailingBytes;
+        long trailingBytes = holder.trailingBytes(lane).get();
+        return holder.isSuspect()
+                || (lane == Lane.PROMPT
+                        ? trailingBytes > 32 << 20
+                        : trailingBytes > MAX_TRAILING_BYTES
+                                || holder.heldBytes(lane).get() > MAX_HELD_BYTES);
     }
 
     private synchronized void sendToTheRest(@Nullable Replica savedAt) {
@@ -95,28 +114,34 @@ final class MajorityPut {
     }
 
     private void send(Replica holder) {
-        Supplier<CompletableFuture<Buffer>> put =
-                () -> line.put(holder.node(), name, prefix, content, patience(holder));
         CompletableFuture<Buffer> sent = source == null
-                ? put.get()
+                ? sendContent(holder)
                 : line.post(
                                 holder.node(),
                                 Wire.PULL,
                                 Wire.PULLED.encode(new Wire.Pull(source.node().id(), name)),
                                 patience(holder))
-                        .exceptionallyCompose(_ -> put.get());
+                        .exceptionallyCompose(_ -> sendContent(holder));
         sent.whenComplete((_, failed) -> answered(holder, failed == null ? null : AlmanacException.unwrap(failed)));
+    }
+
+    private synchronized CompletableFuture<Buffer> sendContent(Replica holder) {
+        if (content == null) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because(name + " is left to repair"));
+        }
+        sentContent.add(holder);
+        return line.put(holder.node(), name, prefix, content, patience(holder));
     }
 
     private LongPredicate patience(Replica holder) {
         long waitedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-        return millis -> Patience.isOver(lane, holder, waitedMillis + millis, content.length);
+        return millis -> Patience.isOver(lane, holder, waitedMillis + millis, length);
     }
 
     private synchronized void answered(Replica holder, @Nullable Throwable failed) {
         sending.remove(holder);
         if (decided) {
-            holder.trailingBytes(lane).addAndGet(-(content.length + OVERHEAD_BYTES));
+            countTrailing(holder, -1);
             return;
         }
         if (failed == null) {
@@ -137,6 +162,14 @@ final class MajorityPut {
 
     private void decide() {
         decided = true;
-        sending.forEach(holder -> holder.trailingBytes(lane).addAndGet(content.length + OVERHEAD_BYTES));
+        content = null;
+        sending.forEach(holder -> countTrailing(holder, 1));
+    }
+
+    private void countTrailing(Replica holder, long sign) {
+        holder.trailingBytes(lane).addAndGet(sign * (length + OVERHEAD_BYTES));
+        if (sentContent.contains(holder)) {
+            holder.heldBytes(lane).addAndGet(sign * (length + OVERHEAD_BYTES));
+        }
     }
 }

@@ -18,6 +18,7 @@ final class Replica {
 
     private final NodeConfig node;
     private final AtomicLong[] trailingBytes = {new AtomicLong(), new AtomicLong()};
+    private final AtomicLong[] heldBytes = {new AtomicLong(), new AtomicLong()};
     private boolean probing;
     private int skipped;
     private volatile boolean consulted = true;
@@ -92,8 +93,13 @@ final class Replica {
         return roomForUploads;
     }
 
-    /** The bytes of puts that have been answered, and are held only because this node is still to take them. */
+    /** The bytes of puts that have been answered, and that this node is still to take. */
     AtomicLong trailingBytes(Lane lane) {
         return trailingBytes[lane.ordinal()];
+    }
+
+    /** Those of the {@link #trailingBytes} that are in this client's memory, and not pulled from another node. */
+    AtomicLong heldBytes(Lane lane) {
+        return heldBytes[lane.ordinal()];
     }
 }

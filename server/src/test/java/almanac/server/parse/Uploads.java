@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.admit.Leases;
 import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
@@ -136,7 +137,13 @@ final class Uploads {
     }
 
     static ParallelRowParser parser(int threads, long memoryBytes) {
-        return new ParallelRowParser(threads, threads, memoryBytes, Path.of(System.getProperty("java.io.tmpdir")));
+        return new ParallelRowParser(
+                threads,
+                threads,
+                memoryBytes,
+                memoryBytes,
+                new Leases(memoryBytes),
+                Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     static Dialect dialect(FileFormat format, @Nullable String columns) {
