@@ -23,6 +23,7 @@ Each kind had a bound of its own, and together they came to over twice the heap.
 
 All of those but text are in the workspace now, at their real size. A step that needs more than half is counted whole, and one that needs more than all runs alone. A merge that can't keep its rows in a sixty-fourth of the heap
 sorts them through the store, so that it never holds the workspace for long. Text has a sixteenth of the heap, and the outbox an eighth, with all that waits. The cleaner holds two copies of a segment, where it held three.
+A builder has a thread that unpacks row files for each 256 MB of heap, where it had one for each 128.
 
 Heavy steps can wait for copies or for the store, and those of two tenants could hold all of the workspace meanwhile. So light steps, and those that edits wait for, have a reserve of another quarter.
 
@@ -34,5 +35,5 @@ On a small heap, heavy steps run nearly one at a time, and one tenant's can wait
 
 ## Test
 
-`LeasesTest`, and in `BoundedUploadsTest`, `smallUploadPassesHeavyWorkThatHoldsTheWorkspace` and `cleanerJoinsPacksWithinTheWorkspace`. Only the script shows the sum.
+`LeasesTest`, and in `BoundedUploadsTest`, `smallUploadPassesHeavyWorkThatHoldsTheWorkspace` and `cleanerJoinsPacksWithinTheWorkspace`. Only the script shows the sum: it passed twice after the fix. With 23 requests at once on an overloaded machine, the slowest took 70 s.
 Three tests there filled the workspace by asking for too much, and now take its leases. The simulation lets a task end with `TooWideException`.

@@ -27,7 +27,7 @@ of 256 MB, one kind of work at a time. The rest was read.
 | Lists, placement, status of an upload | A page of 10,000, or all placements | Four workers build them; then the budget | Lists, placement |
 | Receiving a file | Text, pages, packed rows | The parser's memory, the outbox, the budget | Yes |
 | Sorting a small table | About four times its 32 MiB | Workspace | 4 million short rows, four at once |
-| A difference | An eighth of the heap, and partitions | One large at a time; workspace | 100 MB of 700 |
+| A difference | An eighth of the heap, and partitions | Workspace | 100 MB of 700 |
 | Copying repeated rows, joining parts, finding a duplicate's lines | Whole row files | Workspace | The first two |
 | A merge of a file | Its sorter, partitions, a dry run's old rows | One large at a time; workspace | Yes |
 | A rebase | 32 MiB a partition | Workspace; on copies the budget | 48 at once |
@@ -39,14 +39,28 @@ of 256 MB, one kind of work at a time. The rest was read.
 | Records of parts | Up to 2.3 KB each | 48 MiB | 16,922, then 429; a commit of 10,000 |
 | Records of uploads and refused names | 2 MiB, and 10,000 | For each tenant; then as tables | Names |
 
+## The first list of gaps
+
+A second model took the gaps that the first had listed, with the same heaps.
+
+| Gap | Result |
+|---|---|
+| The bounds add up to more than a builder's heap, and a large step counts as half | Real: [fixed](builders-bounds-add-up.md) |
+| A rebase of the few wide rows in a difference | Real: [fixed](few-wide-rows-among-many.md) |
+| The cleaner's copies of a segment | Purges over six segments of 35 to 45 MB ended nothing. They are [in the workspace](builders-bounds-add-up.md) now, as are reordered parts |
+| Many tables with long headers at once | Not real as tried: with 400 tables of 500 KB of names, 400 writes, `last-file`s, reports, statuses, histories, lookups or purges at once got 200 or 429 |
+| Paused copies hold the workspace | Real as a wait. With the only copy paused, two tenants' merges held up a third's file of 20 MB for 8 s, while the builder indexed their tables. Small uploads and commits now [have a reserve](builders-bounds-add-up.md), and a table whose copies are known to be down is indexed before the workspace is entered (`BoundedUploadsTest.mergeHoldsNoWorkspaceWhileItsBuilderOpensAFileThatHasNoCopy`) |
+| Calls between nodes | Read: a message of over 256 KiB is counted on the node that gets it, relayed calls too, but never refused. Its sender has admitted it. A relayed lookup's [columns were not counted](answers-hold-their-columns.md) |
+| RESP | Real for [one `MGET`](answers-hold-their-columns.md). 100 open transactions of 18 MB and 200 unread pipelines of `HMGET` with 65,000 fields ended nothing |
+| The insides of the store | Real for [puts that trail](slow-store-ends-a-builder.md), and by measurement for [its list of objects](store-lists-every-object.md) |
+| Backup and recovery | Not real as tried: both moved 459 MB with a heap of 256 MB. They hold four objects and 32 tables' small files at once, and the whole map |
+
 ## Gaps
 
-- The bounds are separate. On a builder of 512 MB they add up to more than the heap, so it can end if all are full at one moment. A step that needs more than half of the workspace is counted as half.
-- A rebase sizes its slices by the average row of keyed files. Edits of just the few wide rows in a large difference can read more.
+- If every bound of a builder of 512 MB were full at one moment, they would still come to about its heap, before the map's records. The mixed load did not fill the cache or the map.
+- A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it.
 - The output of a committer's last round, up to 8 MiB for each table, is uncounted while it waits for a pack.
-- The cleaner holds a whole listing of the store, and three copies of one segment, which is usually 32 MiB and at most about 200.
-- Writes, `last-file` and an upload's report decode a table's columns, up to about 1 MB, without a charge for them. 900 openings, purges or `last-file`s of one such table ended nothing. Many such tables at once were not tried.
-- A part that came before part 1 with other columns is rewritten four row files at a time, outside the workspace.
+- The cleaner holds a whole listing of the store, whose limit follows the store nodes' heaps and not the builder's, and which a bucket doesn't have. Two copies of a segment of 200 MB, which only a large committer can write, would not fit a builder of 512 MB.
+- A node that passes on calls between two others, whose link is cut, has no limit of its own for them.
 - Moving copies off a lost node doesn't ask whether the others are full. Row files take a mapping each, and aren't counted among the 30,000.
 - A dropped table keeps its pointer for good. These count toward a full node, but toward no tenant's quota.
-- Backup and recovery run in the command's own process, and were not gone through. Nor were the insides of the store and RESP.

@@ -1,5 +1,6 @@
 package almanac.engine.rewrite;
 
+import almanac.engine.storage.FileRows;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
@@ -204,6 +205,9 @@ public final class Rebaser {
 
     private Rebased attempt(Round round) {
         long startMillis = node.nowMillis();
+        if (objects != null) {
+            node.fileRows().openIfUnheld(FileRows.Source.of(name, round.table()));
+        }
         Work work = new Work(round);
         Rebased rebased = work.run();
         long millis = node.nowMillis() - startMillis;

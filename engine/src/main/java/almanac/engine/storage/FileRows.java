@@ -153,6 +153,13 @@ public final class FileRows {
         unopened.remove(source.table());
     }
 
+    /** Where no copy is alive, waits until a builder has opened the row files. That may take too long for a step in the workspace. */
+    public void openIfUnheld(Source source) {
+        if (!source.file().rowSet().isEmpty() && mayBeUnopened(source.table())) {
+            findFirst(source, Keys.of(List.of("any")), Lane.BULK);
+        }
+    }
+
     /** See {@link RowSetHost.ListDuplicates}. */
     public List<byte[]> duplicates(Source source, int firstPartition) {
         return ask(source, subject -> new RowSetHost.ListDuplicates(subject, firstPartition), Lane.BULK)

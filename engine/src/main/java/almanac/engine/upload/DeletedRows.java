@@ -132,6 +132,9 @@ record DeletedRows(FileLayer file, ErasedKeys erased, List<Run> notes) {
                 .map(Map.Entry::getKey)
                 .gather(Gatherers.windowFixed(KEYS_AT_ONCE))
                 .toList());
+        if (!batches.isEmpty()) {
+            node.fileRows().openIfUnheld(FileRows.Source.of(name, table));
+        }
         Map<Key, byte[]> found = new HashMap<>();
         long mostBytes = Math.min(table.base().file().bytes(), (long) KEYS_AT_ONCE * Limits.ROW_BYTES);
         Tasks.forEach(

@@ -117,6 +117,9 @@ final class MergeBuilder {
                 workshop.differenceBytes() / SORTED_PART, 4L * node.sizes().keyedBytes());
         SortedRows sorted = new SortedRows(
                 node, upload.table().tenant(), table.hash(), upload.options().duplicates(), rows, memoryBytes, objects);
+        if (rows.rows() > 0) {
+            node.fileRows().openIfUnheld(FileRows.Source.of(upload.table(), table));
+        }
         int bitsForSize = Slice.bitsToSplit(rows.recordBytes(), node.sizes().runFileBytes() / 4);
         int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
         RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits).ofDifference(true);

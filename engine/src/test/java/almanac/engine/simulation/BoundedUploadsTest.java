@@ -201,6 +201,29 @@ class BoundedUploadsTest {
     }
 
     @Test
+    void mergeHoldsNoWorkspaceWhileItsBuilderOpensAFileThatHasNoCopy() {
+        Scene.nightly(scene -> {
+            scene.replace("", Scene.file(1000, "1"));
+            scene.cluster.machines.stream()
+                    .filter(machine -> machine.engine.node().id().startsWith("serve"))
+                    .toList()
+                    .forEach(Machine::crash);
+            scene.outside.sleep(5000);
+            Network.Hold files = scene.network.holdRequests(message -> message.what().contains(" base/"));
+
+            CompletableFuture<Long> merge = scene.start(scene.upload(TABLE, "mode=merge", "id,a", "k1,2"));
+            scene.outside.sleep(1000);
+
+            assertThat(merge).isNotDone();
+            List<Leases.Lease> all = fillWorkspace(scene.front);
+            assertThat(all).allMatch(lease -> lease.granted().isDone());
+            release(scene.front, all);
+            files.release();
+            assertThat(scene.outside.await(merge)).isEqualTo(2);
+        });
+    }
+
+    @Test
     void cleanerJoinsPacksWithinTheWorkspace() {
         Scene.large(scene -> {
             scene.replace("", "id,a", "k,1");

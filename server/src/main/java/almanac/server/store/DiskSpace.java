@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import java.util.function.IntSupplier;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import java.io.IOException;
@@ -12,10 +13,18 @@ import java.util.function.LongSupplier;
 /**
  * Who may use what is left of the disk. With under two reserves free, new uploads are turned away; under one, bulk
  * puts; under an eighth, prompt puts too, which leaves that much to whatever shares the disk.
+ *
+ * <p>Each object also takes heap, in the {@link Catalog}. Near that limit uploads are turned away, and at it prompt puts.
+ * Bulk puts go on, since the cleaner needs one to join many packs into one object.
  */
 final class DiskSpace {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
 
+    /** About what the catalog holds for one object. It has a third of the heap. */
+    private static final int OBJECT_HEAP_BYTES = 400;
+
+    private final IntSupplier objects;
+    private final long mostObjects;
     private final FileStore disk;
     private final long capacityBytes;
     private final long reserveBytes;
@@ -24,14 +33,17 @@ final class DiskSpace {
     private final AtomicLong settledBytes = new AtomicLong();
     private volatile long claimableBytes;
 
-    DiskSpace(Path folder, long capacityBytes) throws IOException {
+    DiskSpace(Path folder, long capacityBytes, long heapBytes, IntSupplier objects) throws IOException {
+        this.objects = objects;
+        this.mostObjects = heapBytes / 3 / OBJECT_HEAP_BYTES;
         this.disk = Files.getFileStore(folder);
         this.capacityBytes = capacityBytes;
         this.reserveBytes = Math.min(MAX_RESERVE_BYTES, Math.min(capacityBytes, disk.getTotalSpace()) / 16);
     }
 
     static AlmanacException full() {
-        return ErrorCode.STORAGE_FULL.because("a store node's disk is full; drop tables or add space");
+        return ErrorCode.STORAGE_FULL.because("a store node's disk is full, or it has as many objects as its heap can list;"
+                + " drop tables or add space, and check that a builder runs");
     }
 
     /** A write that settles during the measurement may be missed by it, so it stays counted as claimed. */
@@ -42,6 +54,9 @@ final class DiskSpace {
 
     /** Never blocks. Each claim is followed by {@link #settle}, however the write ends. */
     void claim(long bytes, Purpose purpose) {
+        if (purpose == Purpose.PROMPT_PUT && objects.getAsInt() >= mostObjects) {
+            throw full();
+        }
         long limit = claimableBytes - reserveBytes * purpose.sixteenthsLeft / 16 - bytes;
         if (claimedBytes.getAndUpdate(claimed -> claimed > limit ? claimed : claimed + bytes) > limit) {
             throw full();
@@ -53,7 +68,7 @@ final class DiskSpace {
     }
 
     boolean hasRoomForUploads() {
-        return freeBytes() >= 2 * reserveBytes;
+        return freeBytes() >= 2 * reserveBytes && objects.getAsInt() < mostObjects - mostObjects / 8;
     }
 
     long freeBytes() {

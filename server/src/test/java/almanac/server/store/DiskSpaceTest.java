@@ -1,0 +1,33 @@
+package almanac.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskSpaceTest {
+    @Test
+    void objectsThatFillTheHeapStopUploadsAndThenEditsButNotTheCleaner(@TempDir Path folder) throws IOException {
+        AtomicInteger objects = new AtomicInteger(190_000);
+        DiskSpace space = new DiskSpace(folder, 1 << 20, 256 << 20, objects::get);
+        space.measure(() -> 0);
+        assertThat(space.hasRoomForUploads()).isTrue();
+
+        objects.set(200_000);
+        assertThat(space.hasRoomForUploads()).isFalse();
+        space.claim(1, Purpose.PROMPT_PUT);
+
+        objects.set(230_000);
+        assertThatThrownBy(() -> space.claim(1, Purpose.PROMPT_PUT)).hasMessageContaining("as its heap can list");
+        space.claim(1, Purpose.BULK_PUT);
+        space.claim(1, Purpose.RECOVERY);
+
+        objects.set(1000);
+        assertThat(space.hasRoomForUploads()).isTrue();
+        space.claim(1, Purpose.PROMPT_PUT);
+    }
+}
