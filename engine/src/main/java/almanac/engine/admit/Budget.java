@@ -112,6 +112,11 @@ public final class Budget {
         return ErrorCode.TOO_MANY_REQUESTS.because(message);
     }
 
+    /** Whether work failed for want of room, or of its turn. */
+    public static boolean isOverload(AlmanacException failure) {
+        return failure.code() == ErrorCode.TOO_MANY_REQUESTS;
+    }
+
     /** {@code own} is what the asking work holds already. */
     boolean tryTake(String tenant, long own, long amount) {
         long others = held.getOrDefault(tenant, 0L) - own;

@@ -1,12 +1,12 @@
 package almanac.engine.rewrite;
 
-import almanac.engine.storage.FileRows;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.Damage;
+import almanac.engine.storage.FileRows;
 import almanac.engine.storage.Nearby;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;

@@ -3,6 +3,7 @@ package almanac.engine.serve;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
+import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Permits;
@@ -45,7 +46,7 @@ public final class Allowance {
             try {
                 return heavyLookup.get();
             } catch (AlmanacException e) {
-                noRoom = e.code() == ErrorCode.TOO_MANY_REQUESTS ? e.problem() : null;
+                noRoom = Budget.isOverload(e) ? e.problem() : null;
                 throw e;
             }
         });

@@ -209,7 +209,8 @@ class BoundedUploadsTest {
                     .toList()
                     .forEach(Machine::crash);
             scene.outside.sleep(5000);
-            Network.Hold files = scene.network.holdRequests(message -> message.what().contains(" base/"));
+            Network.Hold files =
+                    scene.network.holdRequests(message -> message.what().contains(" base/"));
 
             CompletableFuture<Long> merge = scene.start(scene.upload(TABLE, "mode=merge", "id,a", "k1,2"));
             scene.outside.sleep(1000);

@@ -153,7 +153,11 @@ public final class RunningNode implements AutoCloseable {
                 (int) cluster.setting(
                         "copy_threads",
                         Math.min(
-                                Math.max(2, Runtime.getRuntime().maxMemory() / HEAP_PER_COPY_THREAD / (parser == null ? 1 : 2)),
+                                Math.max(
+                                        2,
+                                        Runtime.getRuntime().maxMemory()
+                                                / HEAP_PER_COPY_THREAD
+                                                / (parser == null ? 1 : 2)),
                                 Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
                 Trash.bytesPerSecond(cluster));
         // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.

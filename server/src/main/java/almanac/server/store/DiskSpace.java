@@ -1,6 +1,5 @@
 package almanac.server.store;
 
-import java.util.function.IntSupplier;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -42,8 +42,9 @@ final class DiskSpace {
     }
 
     static AlmanacException full() {
-        return ErrorCode.STORAGE_FULL.because("a store node's disk is full, or it has as many objects as its heap can list;"
-                + " drop tables or add space, and check that a builder runs");
+        return ErrorCode.STORAGE_FULL.because(
+                "a store node's disk is full, or it has as many objects as its heap can list;"
+                        + " drop tables or add space, and check that a builder runs");
     }
 
     /** A write that settles during the measurement may be missed by it, so it stays counted as claimed. */
