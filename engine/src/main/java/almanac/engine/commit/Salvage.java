@@ -35,6 +35,21 @@ final class Salvage {
     }
 
     /**
+     * Whether the write may go on over a loss in a table that is dropped. Upkeep, an edit or a restore may not: a disk's errors can
+     * still pass, and the table then has its outcomes, and can be restored.
+     */
+    static boolean mayClearDropped(Operation operation) {
+        return switch (operation) {
+            case Operation.OpenUpload(Upload upload, SmallFile _) ->
+                !upload.isRestore()
+                        && !upload.options().dryRun()
+                        && upload.options().create();
+            case Operation.CreateTable _, Operation.CommitUpload _, Operation.CloseUpload _, Operation.Purge _ -> true;
+            default -> false;
+        };
+    }
+
+    /**
      * @param known the table at the loss's pointer, from the store or from memory
      * @param seed for a table that starts anew, if its pointer has none
      */

@@ -245,7 +245,9 @@ final class TableWriter {
         if (loss == null) {
             return false;
         }
-        if (!waiting.asksForSalvage() && loss.pointer().get().exists()) {
+        if (!waiting.asksForSalvage()
+                && (loss.pointer().get().exists()
+                        || !Salvage.mayClearDropped(waiting.write().operation()))) {
             throw Damage.error();
         }
         Table known = loss.table() == null

@@ -12,6 +12,8 @@ import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
+import almanac.engine.commit.Operation;
+import almanac.engine.commit.Writes;
 import almanac.engine.task.Troubles;
 import almanac.format.FileRef;
 import almanac.format.Snapshot;
@@ -23,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store loses a file of a table, and all nodes restart with empty disks, so that none remembers it. */
 class DamagedTablesTest {
@@ -160,6 +163,54 @@ class DamagedTablesTest {
                     .allSatisfy(server -> assertThat(server.life.troubles().lasting())
                             .extracting(Troubles.Trouble::subject)
                             .containsExactly(TABLE.toString()));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"upkeep", "edit", "retry"})
+    void droppedTableKeepsItsOutcomesThroughReadErrorsThatPass(String meanwhile) {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(20, "1"));
+            Ask edit = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
+            long version = scene.send(edit);
+            scene.drop();
+            scene.outside.sleep(100);
+            scene.auditor.stop();
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.objects.isUnreadable = true;
+            restart(scene);
+
+            assertRefused(ErrorCode.TABLE_DAMAGED, () -> {
+                switch (meanwhile) {
+                    case "upkeep" ->
+                        scene.call(engine ->
+                                new Writes(engine.node()).send(TABLE, new Operation.Relocate(Long.MAX_VALUE)));
+                    case "edit" -> scene.put("k1", "a=3");
+                    default -> scene.send(edit);
+                }
+            });
+
+            scene.cluster.objects.isUnreadable = false;
+            assertThat(scene.send(edit)).isEqualTo(version);
+            scene.restore(version);
+            assertThat(scene.rows()).hasSize(20).contains("k0,2");
+        });
+    }
+
+    @Test
+    void droppedTableWhoseSnapshotIsLostCanBeMadeAgain() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.drop();
+            scene.outside.sleep(100);
+            scene.auditor.stop();
+            FileRef snapshot = scene.front.engine.node().pointer(TABLE).get().snapshot();
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.objects.lose(snapshot);
+            restart(scene);
+
+            scene.replace("", file(1, "9"));
+            assertSound(scene, "k0,9");
         });
     }
 

@@ -106,6 +106,9 @@ final class FakeObjects {
         rotten.add(name);
     }
 
+    /** While set, every read is answered as if all copies were corrupt, as after long read errors. */
+    boolean isUnreadable;
+
     /** The processes whose probes of the store go unanswered. */
     final Set<Life> outOfReachOf = new HashSet<>();
 
@@ -207,7 +210,8 @@ final class FakeObjects {
             // What a segment that was folded anew from packs that came back does to a reader of expired history.
             throw new MissingObjectException(name);
         }
-        if (rotten.contains(name) && offset <= content.length / 2 && content.length / 2 < offset + length) {
+        if (isUnreadable
+                || (rotten.contains(name) && offset <= content.length / 2 && content.length / 2 < offset + length)) {
             throw Network.unavailable("a sound replica").with(ObjectStore.ALL_CORRUPT, true);
         }
         return Arrays.copyOfRange(content, offset, offset + length);
