@@ -27,7 +27,7 @@ The first version passed both scripts, and still let a node of 256 MB be ended w
 | A body in frames or chunks of one byte | Each holds over a hundred bytes | They are counted |
 | 150 pipelines that came at once | A loop decodes all its ready connections before it frees those that it has closed | A stranger's bytes are decoded 2 KiB at a time, and the charge lasts until the connection is freed |
 
-A token's check also lets go of a request whose client has left. With a valid token, requests that were pipelined behind a long poll stay uncharged from their connection's close until that poll ends. That was read, and not tried.
+A token's check also lets go of a request whose client has left. The like gap with a valid token was [shown and fixed later](pipeline-behind-a-long-poll.md).
 
 ## Cost
 

@@ -65,6 +65,11 @@ class TlsClusterTest {
                             .at("/nodes/0/tls/seconds_left")
                             .asLong(0))
                     .isGreaterThan(800 * 86_400L);
+            try (Socket socket = trust.getSocketFactory().createSocket(serving.getHost(), serving.getPort())) {
+                assertThat(askForHealth(socket))
+                        .as("HAProxy's check, which speaks HTTP/1.0")
+                        .startsWith("HTTP/1.0 200");
+            }
             Installation.Running backup = cli.start("backup --dir data backups");
             for (NodeConfig node : config.nodes()) {
                 for (int port : Ports.of(node).toList()) {
@@ -127,10 +132,14 @@ class TlsClusterTest {
     /** All that arrives before the node hangs up. Both HTTP and RESP would answer this request. */
     private static String replyToPlaintext(String host, int port) throws IOException {
         try (Socket socket = new Socket(host, port)) {
-            socket.getOutputStream().write("GET /health HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
-            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+            return askForHealth(socket);
         } catch (SocketException reset) {
             return "";
         }
+    }
+
+    private static String askForHealth(Socket socket) throws IOException {
+        socket.getOutputStream().write("GET /health HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+        return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
     }
 }

@@ -1,6 +1,7 @@
 package almanac.cli.api;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -28,12 +29,16 @@ class BacklogTest extends ApiContract {
     }
 
     @Test
-    void requestsThatWaitInAPipelineAreCharged() throws IOException {
+    void requestsThatWaitInAPipelineAreChargedWhileTheOneBeforeThemOutlivesTheConnection() throws IOException {
         replace("", PRICES).ok();
         try (Wire wire = Wire.request(http, "GET " + table + "/changes?after=1&wait_ms=30000")) {
             wire.send(("GET /v1/whoami HTTP/1.1\r\n" + "a:\r\n".repeat(7000) + "\r\n").repeat(4));
             while (usedBytes() < (1 << 20)) {
                 http.get(table).ok();
+            }
+            wire.reset();
+            for (int look = 0; look < 10; look++) {
+                assertThat(usedBytes("serve-1")).isGreaterThanOrEqualTo(1 << 20);
             }
         }
     }

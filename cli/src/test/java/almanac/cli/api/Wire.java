@@ -43,6 +43,12 @@ final class Wire implements AutoCloseable {
         return this;
     }
 
+    /** As if the client died. */
+    void reset() throws IOException {
+        socket.setSoLinger(true, 0);
+        socket.close();
+    }
+
     Wire endOutput() throws IOException {
         socket.shutdownOutput();
         return this;

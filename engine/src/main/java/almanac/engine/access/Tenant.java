@@ -20,8 +20,6 @@ import java.util.stream.Stream;
 public record Tenant(long createdMillis, State state, List<Long> deletions) {
     public static final Family<Tenant> FAMILY = Family.of("tenant/", Tenant.class);
 
-    private static final int DELETIONS_REMEMBERED = 100;
-
     public enum State {
         LIVE,
         DELETING,
@@ -71,7 +69,7 @@ public record Tenant(long createdMillis, State state, List<Long> deletions) {
 
     Tenant deletedBy(long key) {
         List<Long> keys = Stream.concat(Stream.of(key), deletions.stream())
-                .limit(DELETIONS_REMEMBERED)
+                .limit(TenantKeys.REMEMBERED)
                 .toList();
         return new Tenant(createdMillis, state == State.LIVE ? State.DELETING : state, keys);
     }

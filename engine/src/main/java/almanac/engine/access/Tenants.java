@@ -1,13 +1,16 @@
 package almanac.engine.access;
 
+import static almanac.engine.access.TenantKeys.Outcome.MADE;
+import static almanac.engine.access.TenantKeys.Outcome.NONE_TO_DELETE;
+
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Page;
-import almanac.engine.Sha256;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Versioned;
-import java.nio.ByteBuffer;
+import almanac.engine.commit.Request;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,37 +24,58 @@ public final class Tenants {
         this.node = node;
     }
 
-    public void create(String tenant) {
+    /** A retry under the same key changes nothing. */
+    public void create(String tenant, Caller caller) {
         TableName.check("tenant", tenant);
-        node.catalog().update(transaction -> {
-            Versioned<Tenant> record = node.catalog().read(Tenant.FAMILY, tenant);
+        long key = TenantKeys.hashOf(caller);
+        Catalog catalog = node.catalog();
+        catalog.update(transaction -> {
+            Versioned<Tenant> record = catalog.read(Tenant.FAMILY, tenant);
             Tenant was = record.value();
+            List<Long> deletions = was == null ? List.of() : was.deletions();
+            TenantKeys.Outcome earlier = TenantKeys.find(catalog, tenant, key);
+            if (earlier == MADE) {
+                return;
+            }
+            if (earlier != null || deletions.contains(key)) {
+                throw Request.keyReused();
+            }
             if (was != null && was.state() == Tenant.State.DELETING) {
                 throw ErrorCode.UNAVAILABLE.because("The tenant " + tenant + " is still being deleted. Try again.");
             }
             if (was == null || was.state() == Tenant.State.DELETED) {
-                transaction.replace(
-                        record,
-                        new Tenant(
-                                node.scheduler().wallMillis(),
-                                Tenant.State.LIVE,
-                                was == null ? List.of() : was.deletions()));
+                transaction.replace(record, new Tenant(node.scheduler().wallMillis(), Tenant.State.LIVE, deletions));
+            } else if (caller.isKeyOwn()) {
+                transaction.require(record.unchanged());
+            }
+            if (caller.isKeyOwn()) {
+                TenantKeys.remember(catalog, tenant, key, MADE, transaction);
             }
         });
     }
 
     /** From now on it gets no new table or token. A retry under the same key changes nothing. */
     public void beginDeleting(String tenant, Caller caller) {
-        long key = ByteBuffer.wrap(Sha256.of(caller.idempotencyKey())).getLong();
-        node.catalog().update(transaction -> {
-            Versioned<Tenant> record = node.catalog().read(Tenant.FAMILY, tenant);
-            if (record.value() == null) {
+        long key = TenantKeys.hashOf(caller);
+        Catalog catalog = node.catalog();
+        catalog.update(transaction -> {
+            Versioned<Tenant> record = catalog.read(Tenant.FAMILY, tenant);
+            TenantKeys.Outcome earlier = TenantKeys.find(catalog, tenant, key);
+            if (earlier == MADE) {
+                throw Request.keyReused();
+            }
+            if (earlier == NONE_TO_DELETE || (record.value() == null && !caller.isKeyOwn())) {
                 throw Tenant.notFound(tenant);
             }
-            if (!record.get().deletions().contains(key)) {
+            if (record.value() == null) {
+                TenantKeys.remember(catalog, tenant, key, NONE_TO_DELETE, transaction.require(record.unchanged()));
+            } else if (!record.get().deletions().contains(key)) {
                 transaction.replace(record, record.get().deletedBy(key));
             }
         });
+        if (TenantKeys.find(catalog, tenant, key) == NONE_TO_DELETE) {
+            throw Tenant.notFound(tenant);
+        }
     }
 
     public Page<String> list(@Nullable String cursor, int limit) {

@@ -129,7 +129,7 @@ final class Draft {
         }
         Outcome outcome;
         try {
-            authorize(request);
+            authorize(request.token());
             outcome = decide.get();
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
@@ -153,10 +153,10 @@ final class Draft {
     }
 
     /** Throws if the writer's token is revoked. Otherwise the swap fails if it is by then, whatever the mirror says. */
-    void authorize(Request request) {
-        if (Token.isIssued(request.token()) && !authorized.contains(request.token())) {
-            transaction.require(Token.unrevoked(node.catalog(), request.token()));
-            authorized.add(request.token());
+    void authorize(String token) {
+        if (Token.isIssued(token) && !authorized.contains(token)) {
+            transaction.require(Token.unrevoked(node.catalog(), token));
+            authorized.add(token);
         }
     }
 

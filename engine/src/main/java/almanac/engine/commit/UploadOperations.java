@@ -218,7 +218,7 @@ final class UploadOperations {
         Upload upload = commit.upload();
         Run change;
         try {
-            draft.authorize(upload.request());
+            upload.tokens().forEach(draft::authorize);
             change = commit.export().entries(node, upload, table, ObjectStore.Lane.PROMPT);
         } catch (AlmanacException e) {
             if (!e.code().isRefusal()) {
@@ -233,7 +233,7 @@ final class UploadOperations {
     }
 
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
-        draft.authorize(upload.request());
+        upload.tokens().forEach(draft::authorize);
         upload.check(table, replacement);
         return new Rebaser(node, draft.name(), replacement, roundBytes(soFar)).advance(table, soFar);
     }

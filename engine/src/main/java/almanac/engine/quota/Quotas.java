@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
+import almanac.engine.access.Tenant;
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
@@ -37,7 +38,8 @@ public final class Quotas {
     /** The bytes of a tenant's current tables by name, those of their edits' history, and the sum of both. */
     public record Usage(Map<String, Long> tables, long historyBytes, long bytes) {}
 
-    private record Measured(long atMillis, int tables, CompletableFuture<Usage> usage) {
+    /** @param generation of the tenant's record, which tells it from an earlier one of its name */
+    private record Measured(long generation, long atMillis, int tables, CompletableFuture<Usage> usage) {
         boolean isOld(long nowMillis) {
             return nowMillis - atMillis > Math.min(tables * REUSE_MILLIS_PER_TABLE, MAX_REUSE_MILLIS) && usage.isDone();
         }
@@ -58,7 +60,8 @@ public final class Quotas {
 
     public Usage usage(String tenant) {
         Measured last = measured.get(tenant);
-        if (last != null && !last.isOld(node.nowMillis())) {
+        long generation = Tenant.generation(node.catalog(), tenant);
+        if (last != null && last.generation() == generation && !last.isOld(node.nowMillis())) {
             return node.await(last.usage());
         }
         measured.values().removeIf(each -> each.isOld(node.nowMillis()));
@@ -68,7 +71,7 @@ public final class Quotas {
             return measure(tables);
         }
         CompletableFuture<Usage> usage = node.scheduler().spawn(() -> measure(tables));
-        measured.put(tenant, new Measured(node.nowMillis(), tables.size(), usage));
+        measured.put(tenant, new Measured(generation, node.nowMillis(), tables.size(), usage));
         return node.await(usage);
     }
 

@@ -4,6 +4,7 @@ import almanac.engine.Caller;
 import almanac.engine.Cbor;
 import almanac.engine.Node;
 import almanac.engine.Sha256;
+import almanac.engine.access.Tenant;
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
@@ -11,6 +12,7 @@ import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Request;
+import almanac.engine.port.PointerStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +48,11 @@ public final class TenantLimits {
         return value != null ? value : node.settings().tenantLimits().getOrDefault(limit, limit.standard());
     }
 
-    /** Enters in a transaction that the tenant has nothing set. */
+    /** Enters in a transaction that the tenant has nothing set. Its keys stay, so that a retry spares the next of its name. */
     public static void forget(Catalog catalog, String tenant, Transaction transaction) {
-        transaction.replace(catalog.read(Overrides.FAMILY, tenant), null);
+        Versioned<Overrides> record = catalog.read(Overrides.FAMILY, tenant);
+        List<Change> changes = remembered(catalog, record.value());
+        transaction.replace(record, changes.isEmpty() ? null : new Overrides(Map.of(), changes));
     }
 
     /** The values that the admin has set, by label. */
@@ -62,8 +66,9 @@ public final class TenantLimits {
         long key = ByteBuffer.wrap(Sha256.of(caller.idempotencyKey())).getLong();
         long fingerprint = Cbor.fingerprint(List.of(new TreeMap<>(set), new TreeSet<>(reset)));
         node.catalog().update(transaction -> {
+            PointerStore.Condition undeleted = Tenant.undeleted(node.catalog(), tenant);
             Versioned<Overrides> record = node.catalog().read(Overrides.FAMILY, tenant);
-            List<Change> changes = remembered(record.value());
+            List<Change> changes = remembered(node.catalog(), record.value());
             Optional<Change> earlier =
                     changes.stream().filter(change -> change.key() == key).findAny();
             if (earlier.isPresent()) {
@@ -80,12 +85,12 @@ public final class TenantLimits {
             Map<String, Long> next = new TreeMap<>(overrides(tenant));
             set.forEach((limit, value) -> next.put(limit.label(), value));
             reset.forEach(limit -> next.remove(limit.label()));
-            transaction.replace(record, new Overrides(next, changes));
+            transaction.replace(record, new Overrides(next, changes)).require(undeleted);
         });
     }
 
-    private List<Change> remembered(@Nullable Overrides own) {
-        long expiredBefore = Horizon.of(node.catalog()).outcomes().expiredBefore();
+    private static List<Change> remembered(Catalog catalog, @Nullable Overrides own) {
+        long expiredBefore = Horizon.of(catalog).outcomes().expiredBefore();
         List<Change> changes = new ArrayList<>(own == null || own.changes() == null ? List.of() : own.changes());
         changes.removeIf(change -> change.revision() < expiredBefore);
         return changes;

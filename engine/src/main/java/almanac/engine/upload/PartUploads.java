@@ -216,7 +216,7 @@ public final class PartUploads {
         }
         Request request = Request.of(caller, new Finish(id, parts));
         node.catalog().sync();
-        Outcome outcome = keyed.once(table, request, transaction -> freeze(table, id, parts, transaction));
+        Outcome outcome = keyed.once(table, request, transaction -> freeze(table, caller, id, parts, transaction));
         if (outcome instanceof Outcome.Ended ended) {
             return lastWord(ended);
         }
@@ -231,7 +231,7 @@ public final class PartUploads {
     }
 
     /** The end is kept with the key, since the upload may be forgotten first. */
-    private Outcome freeze(TableName table, long id, int parts, Transaction transaction) {
+    private Outcome freeze(TableName table, Caller caller, long id, int parts, Transaction transaction) {
         Versioned<Upload> record = log.record(table, id);
         Upload upload = record.value();
         if (upload == null) {
@@ -239,7 +239,7 @@ public final class PartUploads {
         }
         if (upload.resumable() && upload.progress().state() == Upload.State.OPEN) {
             checkParts(id, parts);
-            transaction.replace(record, upload.at(Upload.Progress.first(Upload.State.BUILDING, node.id(), parts)));
+            transaction.replace(record, upload.at(Upload.Progress.frozen(node.id(), parts, caller.token())));
         } else if (upload.progress().parts() != parts) {
             throw ErrorCode.UPLOAD_CLOSED.because("The upload is being committed with other parts.");
         }

@@ -77,20 +77,31 @@ public record Upload(
      * @param parts how many the client committed
      *
      * @param attempts an id for each process that has taken it on, and another after each failure of its own
+     * @param committedBy the id of the token that committed the parts. Null before that, and in an earlier release's record
      */
-    public record Progress(State state, String builder, int epoch, int parts, List<Long> attempts) {
+    public record Progress(
+            State state,
+            String builder,
+            int epoch,
+            int parts,
+            List<Long> attempts,
+            @Nullable String committedBy) {
 
         /** A record of release 0.1.0 has no attempts. */
         public Progress {
             attempts = Objects.requireNonNullElse(attempts, List.of());
         }
 
-        static Progress first(State state, String builder, int parts) {
-            return new Progress(state, builder, 0, parts, List.of());
+        static Progress open(String builder) {
+            return new Progress(State.OPEN, builder, 0, 0, List.of(), null);
+        }
+
+        static Progress frozen(String builder, int parts, String committedBy) {
+            return new Progress(State.BUILDING, builder, 0, parts, List.of(), committedBy);
         }
 
         Progress passedTo(String next, List<Long> attemptsNow) {
-            return new Progress(state, next, epoch + 1, parts, attemptsNow);
+            return new Progress(state, next, epoch + 1, parts, attemptsNow, committedBy);
         }
     }
 
@@ -137,6 +148,13 @@ public record Upload(
                             TOO_LARGE -> true;
                     default -> false;
                 };
+    }
+
+    /** The ids of the tokens that opened and committed it. It is refused if one of them is revoked. */
+    public List<String> tokens() {
+        return Stream.of(request.token(), progress.committedBy())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     public boolean resumable() {

@@ -170,7 +170,7 @@ public final class UploadLog {
     Upload draft(TableName table, Upload.Kind kind, Request request, UploadOptions options) {
         // The quotas must count an upload that ended a moment ago.
         barriers.pass();
-        Upload.Progress progress = Upload.Progress.first(Upload.State.OPEN, node.id(), 0);
+        Upload.Progress progress = Upload.Progress.open(node.id());
         return new Upload(
                 Ids.next(node.scheduler()), table, kind, request, options, false, EditPolicy.UNSET, 0, progress);
     }

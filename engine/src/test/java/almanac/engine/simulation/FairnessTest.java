@@ -142,7 +142,7 @@ class FairnessTest {
 
     private static void limit(Scene scene, Limit limit, long value) {
         scene.call(engine -> {
-            engine.tenants().create(TABLE.tenant());
+            Scene.makeTenant(engine, TABLE.tenant());
             engine.limits().change(TABLE.tenant(), new Caller("", limit + "=" + value), Map.of(limit, value), Set.of());
             return value;
         });

@@ -152,7 +152,7 @@ class FormerTablesTest {
     private static Machine withOldRows(Scene scene) {
         Machine holder = scene.cluster.machine("serve-1");
         scene.call(engine -> {
-            engine.tenants().create(TENANT);
+            Scene.makeTenant(engine, TENANT);
             return true;
         });
         scene.replace("", file(40, "old"));
@@ -165,7 +165,7 @@ class FormerTablesTest {
     private static String makeTenantAgain(Scene scene) {
         return scene.call(engine -> {
             engine.tenantRemoval().delete(TENANT, new Caller("", "delete"));
-            engine.tenants().create(TENANT);
+            Scene.makeTenant(engine, TENANT);
             return engine.tokens()
                     .issue(TENANT, Grant.Access.READ, null, "token", "salt")
                     .token();

@@ -27,7 +27,7 @@ class HardQuotasTest {
     void uploadsThatRunAtOnceStayWithinTheQuotaOfTables() {
         Scene.small(scene -> {
             scene.call(engine -> {
-                engine.tenants().create(TABLE.tenant());
+                Scene.makeTenant(engine, TABLE.tenant());
                 engine.limits().change(TABLE.tenant(), new Caller("", "limit"), Map.of(Limit.TABLES, 1L), Set.of());
                 return true;
             });
@@ -117,7 +117,7 @@ class HardQuotasTest {
 
     private static void limit(Scene scene, Limit limit, long value) {
         scene.call(engine -> {
-            engine.tenants().create(TABLE.tenant());
+            Scene.makeTenant(engine, TABLE.tenant());
             engine.limits().change(TABLE.tenant(), new Caller("", "limit"), Map.of(limit, value), Set.of());
             return true;
         });

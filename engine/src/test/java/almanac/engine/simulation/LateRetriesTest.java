@@ -176,7 +176,7 @@ class LateRetriesTest {
     /** Returns the limit that then applies. */
     private static long limitTables(Scene scene, String key, long tables) {
         return scene.call(engine -> {
-            engine.tenants().create(TABLE.tenant());
+            Scene.makeTenant(engine, TABLE.tenant());
             engine.limits().change(TABLE.tenant(), key(key), Map.of(Limit.TABLES, tables), Set.of());
             return engine.limits().of(TABLE.tenant(), Limit.TABLES);
         });

@@ -288,7 +288,7 @@ class PurgesTest {
             scene.auditor.stop();
             String tenant = TABLE.tenant();
             String token = scene.call(engine -> {
-                engine.tenants().create(tenant);
+                Scene.makeTenant(engine, tenant);
                 return engine.tokens()
                         .issue(tenant, Grant.Access.WRITE, null, "token", "salt")
                         .token();
@@ -308,7 +308,7 @@ class PurgesTest {
             awaitErased(scene, "secret-");
             assertThat(stored(scene).contains("spared")).isTrue();
             scene.call(engine -> {
-                engine.tenants().create(tenant);
+                Scene.makeTenant(engine, tenant);
                 return true;
             });
             assertRefused(ErrorCode.VERSION_EXPIRED, () -> scene.restore(version));
@@ -325,7 +325,7 @@ class PurgesTest {
             scene.auditor.stop();
             scene.replace("", file(4, "gone,secret-1"));
             scene.call(engine -> {
-                engine.tenants().create(TABLE.tenant());
+                Scene.makeTenant(engine, TABLE.tenant());
                 engine.tenants().beginDeleting(TABLE.tenant(), new Caller("", "delete"));
                 return true;
             });

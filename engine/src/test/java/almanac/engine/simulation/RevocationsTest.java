@@ -12,8 +12,10 @@ import almanac.engine.ErrorCode;
 import almanac.engine.access.Grant;
 import almanac.engine.access.Tokens;
 import almanac.engine.commit.Edit;
+import almanac.engine.quota.Limit;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +72,50 @@ class RevocationsTest {
             assertThat(scene.call(engine -> engine.builder().log().status(TABLE, id))
                             .parts())
                     .isEmpty();
+        });
+    }
+
+    @Test
+    void uploadIsRefusedIfTheTokenThatCommittedItIsRevokedWhileItBuilds() {
+        Scene.large(scene -> {
+            scene.replace("", file(1, "1"));
+            Csv part = SmallPartsTest.part(0, 300);
+            long id = SmallPartsTest.open(scene, List.of(part));
+            scene.outside.await(SmallPartsTest.put(scene, new Caller("", "part"), id, 1, part));
+            Tokens.Issued token = issue(scene);
+            Network.Hold build = scene.network.holdRequests(starting("probe base/"));
+            CompletableFuture<?> commit = scene.front.serve(
+                    engine -> engine.builder().parts().commitAndWait(TABLE, new Caller(token.id(), "commit"), id, 1));
+            scene.cluster.within(5000, "the upload is being built", () -> build.count() > 0);
+            revoke(scene, token);
+            build.release();
+
+            assertRefused(ErrorCode.UNAUTHORIZED, () -> scene.outside.await(commit));
+            assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    @Test
+    void changeOfLimitsThatIsOvertakenByItsTenantsDeletionIsRefused() {
+        Scene.small(scene -> {
+            scene.call(engine -> {
+                Scene.makeTenant(engine, TABLE.tenant());
+                return true;
+            });
+            Network.Hold swap = scene.network.holdRequests(starting("swap limits/"));
+            CompletableFuture<?> change = scene.front.serve(engine -> {
+                engine.tenants().require(TABLE.tenant());
+                engine.limits().change(TABLE.tenant(), new Caller("", "limits"), Map.of(Limit.TABLES, 1L), Set.of());
+                return true;
+            });
+            scene.cluster.within(1000, "the swap is sent", () -> swap.count() > 0);
+            scene.call(engine -> {
+                engine.tenants().beginDeleting(TABLE.tenant(), new Caller("", "delete"));
+                return true;
+            });
+            swap.release();
+
+            assertRefused(ErrorCode.TENANT_NOT_FOUND, () -> scene.outside.await(change));
         });
     }
 

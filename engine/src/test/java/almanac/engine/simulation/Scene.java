@@ -237,6 +237,10 @@ final class Scene {
         return engine.node().await(engine.tables().edit(table, caller, edits));
     }
 
+    static void makeTenant(Engine engine, String tenant) {
+        engine.tenants().create(tenant, new Caller("", "given", false));
+    }
+
     static UploadResult replace(Engine engine, Ask ask, Body body) {
         return engine.builder().uploads().replace(ask.table(), ask.caller, ask.options(), body, Encoding.PLAIN);
     }

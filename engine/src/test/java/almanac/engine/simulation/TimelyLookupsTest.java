@@ -134,7 +134,7 @@ class TimelyLookupsTest {
         Scene.small(scene -> {
             Machine alone = scene.cluster.machine("serve-1");
             Tokens.Issued token = scene.call(engine -> {
-                engine.tenants().create(TABLE.tenant());
+                Scene.makeTenant(engine, TABLE.tenant());
                 return engine.tokens().issue(TABLE.tenant(), Grant.Access.READ, null, "token", "salt");
             });
             scene.outside.sleep(1000);

@@ -70,9 +70,10 @@ final class AccessRoutes {
 
     private CompletableFuture<Reply> createTenant(Exchange exchange) {
         String tenant = exchange.tenant();
+        Caller caller = exchange.caller();
         return exchange.withoutFields(() -> exchange.run(
                 () -> {
-                    engine.tenants().create(tenant);
+                    engine.tenants().create(tenant, caller);
                     return Map.of("tenant", tenant);
                 },
                 Reply::json));

@@ -56,6 +56,8 @@ final class Backlog extends ChannelDuplexHandler {
     private long heldBytes;
     private long unsentBytes;
     private long unreadFrames;
+    private int requestsInHand;
+    private boolean isRemoved;
     private boolean awaitsCheck;
     private boolean ofNode;
     private volatile boolean stranger = true;
@@ -139,10 +141,27 @@ final class Backlog extends ChannelDuplexHandler {
         }
     }
 
-    /** Only now is its memory free. A loop reads from all its other connections between a close and this. */
+    /** Until it has ended, it keeps all that its connection has read, even if that is closed. */
+    void requestBegan() {
+        requestsInHand++;
+    }
+
+    void requestEnded() {
+        requestsInHand--;
+        closeIfFree();
+    }
+
+    /** No sooner is its memory free. A loop reads from all its other connections between a close and this. */
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        charge.close();
+        isRemoved = true;
+        closeIfFree();
+    }
+
+    private void closeIfFree() {
+        if (isRemoved && requestsInHand == 0) {
+            charge.close();
+        }
     }
 
     private void pass(ChannelHandlerContext context, ByteBuf bytes) {
@@ -190,7 +209,7 @@ final class Backlog extends ChannelDuplexHandler {
 
     /** Brings the charge up to date, or closes the connection. */
     void settle() {
-        if (ofNode) {
+        if (isRemoved) {
             return;
         }
         long unreadBytes = unreadBytes();

@@ -114,7 +114,10 @@ public final class HttpApi {
                         .setMaxHeaderListSize(MAX_LINE_BYTES + MAX_HEADER_BYTES));
         if (options.isSsl()) {
             // A client that offers both gets HTTP/1.1, as it would without TLS. Nodes offer only HTTP/2.
-            options.setUseAlpn(true).getSslOptions().setApplicationLayerProtocols(List.of("http/1.1", "h2"));
+            // Vert.x serves only the versions in this list, and balancers' health checks speak HTTP/1.0.
+            options.setUseAlpn(true)
+                    .getSslOptions()
+                    .setApplicationLayerProtocols(List.of("http/1.1", "h2", "http/1.0"));
         }
         Supplier<Deployable> server = () -> context -> {
             HttpServer handlers = vertx.createHttpServer(options)
@@ -151,6 +154,8 @@ public final class HttpApi {
         }
         Trailers.watch(request);
         Exchange exchange = new Exchange(request, context, capacity, Routes.split(path));
+        Backlog backlog = Backlog.of(request);
+        backlog.requestBegan();
         requestsInHand.incrementAndGet();
         CompletableFuture<Reply> reply;
         try {
@@ -160,6 +165,7 @@ public final class HttpApi {
         }
         reply.whenComplete((result, failure) -> exchange.onLoop(() -> {
             requestsInHand.decrementAndGet();
+            backlog.requestEnded();
             finish(exchange, permitted(exchange, failure == null ? result : Reply.error(Failures.problemOf(failure))));
         }));
     }
