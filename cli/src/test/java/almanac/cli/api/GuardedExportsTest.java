@@ -1,9 +1,13 @@
 package almanac.cli.api;
 
+import static java.net.URLEncoder.encode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** An export for a spreadsheet comes back as edits, with apostrophes in its keys and its header. */
@@ -39,6 +43,24 @@ class GuardedExportsTest extends ApiContract {
                 http.get(table + "/export").text().replace("open", "shut").getBytes(UTF_8);
         http.send("POST", table + "/replace?as_edits=true&base=1", exact).ok();
         assertThat(rows()).containsExactlyInAnyOrder("@bob,blocked", "'@bob,blocked", "@cy,shut");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {"id,+phone|id,+phone|a,1", "id,+phone|id,'+phone|a,1", "@id|@id|a", "=a;b|=a;b|a"})
+    void rowThatEqualsTheGuardedHeaderComesBack(String header, String row, String other) {
+        String file = other + "\n" + other.replace('a', 'b') + "\n" + row + "\n";
+        http.send("POST", table + "/replace?report_lines=keep&delimiter=,&columns=" + encode(header, UTF_8), file.getBytes(UTF_8))
+                .ok();
+        List<String> before = rows();
+        byte[] export = http.get(table + "/export?spreadsheet=true").text().getBytes(UTF_8);
+
+        http.send("POST", table + "/replace?as_edits=true&base=1", export).ok();
+
+        assertThat(rows()).isEqualTo(before);
+        assertHas(http.get(table).ok(), "{'version':1,'rows':3}");
     }
 
     @Test

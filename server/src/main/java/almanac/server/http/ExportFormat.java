@@ -56,7 +56,7 @@ sealed interface ExportFormat {
 
         @Override
         public byte[] start(long version, Schema schema) {
-            return CsvExport.header(forSpreadsheet ? schema.withColumns(inert(schema.columns(), true)) : schema);
+            return CsvExport.header(forSpreadsheet ? inert(schema) : schema);
         }
 
         @Override
@@ -67,7 +67,7 @@ sealed interface ExportFormat {
             boolean firstRunsOn = schema.columns().size() > 1;
             boolean keyIsFirst = schema.keyIndex() == 0;
             return CsvExport.rows(
-                    schema,
+                    inert(schema),
                     keys.stream()
                             .map(key -> InertCells.of(new String(key, UTF_8), firstRunsOn && keyIsFirst)
                                     .getBytes(UTF_8))
@@ -75,6 +75,10 @@ sealed interface ExportFormat {
                     cells.stream()
                             .map(row -> Cells.encode(inert(Cells.decode(row), firstRunsOn && !keyIsFirst)))
                             .toList());
+        }
+
+        private static Schema inert(Schema schema) {
+            return schema.withColumns(inert(schema.columns(), true));
         }
 
         private static List<String> inert(List<String> cells, boolean firstRunsOn) {
