@@ -65,6 +65,38 @@ export function kinds() {
     assert.deepEqual(await storedRows(), ["10.0.0.0/8,office", "10.1.2.3,x"]);
   });
 
+  /** @type {[string, (at: number) => string, string][]} */
+  const spellings = [
+    ["ignore_case", (at) => `web-${at}`, "Cancel"],
+    ["ignore_case", (at) => `web-${at}`, "Replace it"],
+    ["cidr", (at) => `fd00:${at + 1}::/32`, "Cancel"],
+  ];
+  for (const [match, keyAt, answer] of spellings) {
+    it(`keeps each line to its row after “${answer}” for a key in another spelling (${match})`, async () => {
+      await cluster.call("PUT", table, { key: "key", match, columns: ["key", "value"] });
+      await openTable(`key,value\n${Array.from({ length: 1100 }, (_, at) => `${keyAt(at)},v${at}\n`).join("")}`);
+      const keys = await page.locator("td.key").allTextContents();
+      await press("n", ...keys[3].toUpperCase(), "Tab", "x", "Enter");
+      await page.locator("dialog").getByRole("button", { name: answer }).click();
+      await page.locator(".draft[aria-busy]").waitFor({ state: "detached" });
+      assert.equal(await page.locator("td.key").count(), keys.length);
+
+      await cell(keys[6]).click();
+      await press("ArrowRight", ..."mine", "Enter");
+      await see("Saved as version");
+      await button(`Delete ${keys[10]}`).click();
+      await button("Delete").click();
+      await see("Deleted in version");
+      const { version } = await cluster.call("GET", table);
+      const { rows } = await cluster.call("POST", `${table}/lookup`, { keys, min_version: version });
+      assert.equal(rows[6].value, "mine");
+      assert.deepEqual(
+        keys.filter((_, at) => !rows[at]),
+        [keys[10]],
+      );
+    });
+  }
+
   it("finds an address's range, and a key of two columns, in a small table too", async () => {
     const find = async (/** @type {string} */ text, /** @type {string} */ caption) => {
       await page.getByLabel("Find").fill("");

@@ -67,6 +67,20 @@ export function slips() {
     assert.equal(await asksBeforeReload(), false);
   });
 
+  it("takes a new number in the settings after a click on a question's answer", async () => {
+    await openTable();
+    await tab("Settings");
+    const hours = page.getByLabel("Hours until an edit settles");
+    await hours.focus();
+    await page.keyboard.press("Control+a");
+    await page.keyboard.type("1");
+    await cluster.call("PATCH", table, { settle_hours: 2 });
+    await page.keyboard.press("Enter");
+    await page.locator("dialog").getByRole("button").first().click();
+    await page.keyboard.type("5");
+    assert.equal(await hours.inputValue(), "5");
+  });
+
   it("asks before it commits a preview that has gone stale, and again after each upload", async () => {
     await openTable();
     await dropFile("mine.csv", HOSTS.replace("gold", "mine"));

@@ -116,6 +116,18 @@ export function typing() {
     assert.deepEqual(await storedRows(), ["db1,zoe,gold"]);
   });
 
+  it("shows a large table's rows under a renamed key that they bring before the description does", async () => {
+    await openTable(numberedRows(1100));
+    const release = await holdBack(/\/tables\/\w+$/);
+    const renamed = numberedRows(1100).replace("key,", "id,");
+    await cluster.call("POST", `${table}/replace?rename=key:id`, renamed);
+    await cluster.call("GET", `${table}/rows/k7?min_version=2`);
+    await page.getByLabel("Find").fill("k7");
+    await page.getByText("1 row", { exact: true }).waitFor();
+    release();
+    await cell("k7").waitFor({ timeout: 10_000 });
+  });
+
   it("edits the row of a double click's first click when the rows shift before its second", async () => {
     await openTable(TEAMS);
     await cell("bob").click();
@@ -200,6 +212,49 @@ export function typing() {
     await press(..."Paris", "Tab", ..."New", "Space", ..."York", "Tab", "x", "Enter");
     await button("Keep theirs").click({ timeout: 10_000 });
     assert.equal((await storedRows())[0], "web-1,theirs,gold");
+  });
+
+  for (const answer of ["Save mine", "Keep theirs"]) {
+    it(`goes on with a value at its caret after a click on “${answer}”`, async () => {
+      await openTable();
+      await cell("core").first().dblclick();
+      await colleagueSets("web-1", { team: "theirs" });
+      const release = await holdBack(/\/row\?key=web-1&/);
+      await press(..."ops", "Tab", ..."120", "ArrowLeft");
+      release();
+      await button(answer).click();
+      await press(...".5", "Enter");
+      await page.locator("td:not(.saving, .editing)", { hasText: /^12/ }).waitFor();
+      assert.equal((await storedRow("web-1")).tier, "12.50");
+    });
+  }
+
+  it("goes on with the next new row's key after a click on a question's answer", async () => {
+    await openTable();
+    const release = await holdBack(/\/row\?key=web-1&/);
+    await press("n", ..."web-1", "Enter", ..."db");
+    release();
+    await page.locator("dialog").getByRole("button", { name: "Cancel" }).click();
+    await press(..."-7", "Tab", "x", "Enter");
+    await see("Added in version 2");
+    assert.equal((await storedRows())[0], "db-7,x,");
+  });
+
+  it("runs no shortcut for a value whose row left the list while a question was open", async () => {
+    await openTable(TEAMS);
+    await cell("ann").dblclick();
+    await colleagueSets("db1", { owner: "theirs" });
+    const release = await holdBack(/\/row\?key=db1&/);
+    await press(..."zoe", "Enter", "ArrowDown");
+    release();
+    await see("Someone changed this cell");
+    await cluster.call("DELETE", `${table}/rows/db2`);
+    await page.locator("td", { hasText: "bob" }).waitFor({ state: "detached" });
+    await button("Keep theirs").click();
+    await page.locator("dialog").waitFor({ state: "detached" });
+    await press(..."nina", "Enter");
+    await see(/has left the list|Added in version/);
+    assert.deepEqual(await storedRows(), ["db1,paymnets,theirs", "db3,paymnets,cy"]);
   });
 
   it("adds rows that are typed one after another, however late each is saved", async () => {

@@ -17,8 +17,39 @@ export function openDialog(title, ...content) {
   const dialog = element("dialog", { ariaLabel: title, tabIndex: -1 }, element("h2", {}, title), ...content);
   dialog.addEventListener("close", () => dialog.remove());
   document.body.append(dialog);
+  returnTypingAfter(dialog);
   dialog.showModal();
   return dialog;
+}
+
+/**
+ * The browser gives the focus back when a dialog closes, but not the caret if the dialog was clicked. And if the
+ * focused element has left meanwhile, what is typed next would run shortcuts.
+ * @param {HTMLDialogElement} dialog that is about to open
+ */
+function returnTypingAfter(dialog) {
+  const focused = document.activeElement;
+  if (!(focused instanceof HTMLElement)) return;
+  const around = focused.parentElement?.closest("[tabindex]");
+  // The close event comes too late for a key that follows at once.
+  if (focused instanceof HTMLTextAreaElement || focused instanceof HTMLInputElement)
+    focused.addEventListener("focus", noteCaret(focused), { once: true });
+  dialog.addEventListener("close", () => {
+    if (document.activeElement === document.body && around instanceof HTMLElement)
+      around.focus({ preventScroll: true });
+  });
+}
+
+/**
+ * @param {HTMLTextAreaElement | HTMLInputElement} field
+ * @returns {() => void} puts the caret back where it is now
+ */
+function noteCaret(field) {
+  const { selectionStart, selectionEnd, selectionDirection } = field;
+  if (selectionStart !== null)
+    return () => field.setSelectionRange(selectionStart, selectionEnd, selectionDirection ?? undefined);
+  // A field for a number doesn't tell where its caret is.
+  return () => field.select();
 }
 
 /**

@@ -4,7 +4,7 @@ import { toast } from "./dialogs.js";
 import { button, element, fill } from "./dom.js";
 import { brief, cellOf } from "./format.js";
 import { isTyping } from "./keyboard.js";
-import { keyColumnsOf, keyOf } from "./keys.js";
+import { distinctRows, keyColumnsOf, keyOf } from "./keys.js";
 import { guardTyping } from "./leaving.js";
 import { textBox } from "./text-box.js";
 import { pauseInTyping } from "./timing.js";
@@ -72,8 +72,10 @@ export class Grid {
     });
   }
 
-  /** @param {Screen} screen */
-  show(screen) {
+  /** @param {Screen} given */
+  show(given) {
+    // Lines are kept by key and found by position, so that a repeated key would shift every later one.
+    const screen = { ...given, rows: distinctRows(given, given.rows) };
     this.#waiting = this.#editing ? screen : null;
     if (this.#editing) return;
     const before = this.#screen;

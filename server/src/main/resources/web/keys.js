@@ -22,6 +22,15 @@ export function keyOf(shape, row) {
 }
 
 /**
+ * Each row once, at its first place. Lookups of a key in two spellings give its row twice.
+ * @param {{key: KeyColumns}} shape
+ * @param {Row[]} rows
+ */
+export function distinctRows(shape, rows) {
+  return [...new Map(rows.map((row) => [keyOf(shape, row), row])).values()];
+}
+
+/**
  * The cells of a key that the user typed, without the spaces that pasting brings along.
  * @param {{key: KeyColumns}} shape
  * @param {string} text

@@ -3,7 +3,7 @@
 
 import { read } from "./api.js";
 import { cellOf, count, number } from "./format.js";
-import { isOwnRow, keyColumnsOf, keyOf } from "./keys.js";
+import { distinctRows, isOwnRow, keyColumnsOf, keyOf } from "./keys.js";
 
 const MAX_PAGE_ROWS = 100;
 /** The time to lay a page out grows with its cells, so a wide table gets fewer rows. */
@@ -136,8 +136,10 @@ export class RowPages {
   async #ofKey({ key, columns }) {
     // A pasted key often has stray spaces, but a key may really have them too.
     const found = await this.#table.lookUp([...new Set([this.query, this.query.trim()])].filter(Boolean));
-    const byKey = new Map(found.rows.filter((row) => row !== null).map((row) => [keyOf({ key }, row), row]));
-    const rows = [...byKey.values()];
+    const rows = distinctRows(
+      { key },
+      found.rows.filter((row) => row !== null),
+    );
     return {
       version: found.version,
       key,

@@ -78,8 +78,13 @@ class RowsTab {
   }
 
   catchUp() {
-    const behind = !this.#screen || this.#screen.version < this.#table.version || this.#problem.hasChildNodes();
-    if (this.#waitingLoads === 0 && (behind || !this.#table.description)) this.#load();
+    const screen = this.#screen;
+    const { version, description } = this.#table;
+    // A lookup names no columns, and its rows may be newer than the description that named them.
+    const shapeOf = (/** @type {{key: KeyColumns, columns: string[]}} */ { key, columns }) =>
+      JSON.stringify([key, columns]);
+    const behind = !screen || !description || screen.version < version || shapeOf(screen) !== shapeOf(description);
+    if (this.#waitingLoads === 0 && (behind || this.#problem.hasChildNodes())) this.#load();
     else this.#markEdits();
   }
 
