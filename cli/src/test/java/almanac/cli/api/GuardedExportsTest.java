@@ -52,7 +52,10 @@ class GuardedExportsTest extends ApiContract {
             value = {"id,+phone|id,+phone|a,1", "id,+phone|id,'+phone|a,1", "@id|@id|a", "=a;b|=a;b|a"})
     void rowThatEqualsTheGuardedHeaderComesBack(String header, String row, String other) {
         String file = other + "\n" + other.replace('a', 'b') + "\n" + row + "\n";
-        http.send("POST", table + "/replace?report_lines=keep&delimiter=,&columns=" + encode(header, UTF_8), file.getBytes(UTF_8))
+        http.send(
+                        "POST",
+                        table + "/replace?report_lines=keep&delimiter=,&columns=" + encode(header, UTF_8),
+                        file.getBytes(UTF_8))
                 .ok();
         List<String> before = rows();
         byte[] export = http.get(table + "/export?spreadsheet=true").text().getBytes(UTF_8);
