@@ -35,5 +35,5 @@ On a small heap, heavy steps run nearly one at a time, and one tenant's can wait
 
 ## Test
 
-`LeasesTest`, and in `BoundedUploadsTest`, `smallUploadPassesHeavyWorkThatHoldsTheWorkspace` and `cleanerJoinsPacksWithinTheWorkspace`. Only the script shows the sum: it passed twice after the fix. With 23 requests at once on an overloaded machine, the slowest took 70 s.
+`LeasesTest`, and in `BoundedUploadsTest`, `smallUploadPassesHeavyWorkThatHoldsTheWorkspace` and `cleanerJoinsPacksWithinTheWorkspace`. Only the script shows the sum: it passed twice after the fix. With 23 requests at once on an overloaded machine, the slowest took 70 s. Three times as many requests ended nothing either.
 Three tests there filled the workspace by asking for too much, and now take its leases. The simulation lets a task end with `TooWideException`.

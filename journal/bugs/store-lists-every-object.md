@@ -10,7 +10,7 @@ A model, by reading and by measuring. The same model fixed it.
 ## How it showed
 
 With the only builder stopped, each commit of edits stayed an object of its own: 330 more a second on an overloaded machine, at about 400 bytes of the store node's heap each.
-So one of 256 MB would end after about 20 minutes, and at each start after that. That was worked out, and the crash was not run.
+So one of 256 MB would end after about 20 minutes, and at each start after that. That was worked out, and the crash was not run at that size.
 
 ## Cause
 
@@ -26,4 +26,4 @@ A new limit of about 220,000 objects for 256 MB, where about twice as many might
 
 ## Test
 
-`DiskSpaceTest`.
+`DiskSpaceTest`. On a cluster whose store node had 112 MB, edits got 507 at about 94,000 objects, and went on once the builder was started again.
