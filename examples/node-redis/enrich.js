@@ -18,18 +18,22 @@ const versions = new Map();
 
 async function enrich(line) {
   const event = JSON.parse(line);
-  const table = `${event.tenant}/hosts`;
+  const table = `${event.tenant ?? ""}/hosts`;
+  const added = {};
   try {
     const minVersion = String(versions.get(table) ?? 0);
-    const [version, , columns, values] = await redis.sendCommand(["LOOKUP", table, minVersion, event.host]);
+    const host = String(event.host ?? "");
+    const [version, , columns, values] = await redis.sendCommand(["LOOKUP", table, minVersion, host]);
     versions.set(table, Math.max(version, versions.get(table) ?? 0));
-    event.hosts_version = version;
-    event.host_row = values && Object.fromEntries(columns.map((column, i) => [column, values[i]]));
+    added.hosts_version = version;
+    added.host_row = values && Object.fromEntries(columns.map((column, i) => [column, values[i]]));
   } catch (error) {
     if (!(error instanceof ErrorReply)) throw error;
-    event.hosts_error = error.message.split(" ")[0].toLowerCase();
+    added.hosts_error = error.message.split(" ")[0].toLowerCase();
   }
-  return JSON.stringify(event) + "\n";
+  // The event's own text is kept, since JSON.parse rounds numbers of 64 bits.
+  const comma = Object.keys(event).length > 0 ? "," : "";
+  return line.trimEnd().slice(0, -1) + comma + JSON.stringify(added).slice(1) + "\n";
 }
 
 // The client pipelines the lookups that are under way together, and map keeps the events in order.

@@ -136,9 +136,11 @@ class OperatorsTest extends ApiContract {
         http.post(table + "/replace?access_token=" + secret, PRICES).fails(400, "unknown_option");
         http.post(table + "/replace?key=" + secret.replace("a", "%61"), PRICES);
         http.delete(table + "?key=private").fails(400, "unknown_option");
+        http.delete(table + "%2Frows%2Fprivate");
+        http.post(table + "/replace?on_clash=edit;key=private", PRICES);
 
         List<JsonNode> lines = auditLinesWith(tenant + "/t");
-        while (lines.size() < 6) {
+        while (lines.size() < 8) {
             Thread.sleep(50);
             lines = auditLinesWith(tenant + "/t");
         }
@@ -151,7 +153,9 @@ class OperatorsTest extends ApiContract {
                         "DELETE " + tenant + "/tables/...",
                         "POST " + table + "/replace?...",
                         "POST " + table + "/replace?key=alm_" + id + "_...",
-                        "DELETE " + table + "?...");
+                        "DELETE " + table + "?...",
+                        "DELETE " + tenant + "/tables/...",
+                        "POST " + table + "/replace?on_clash=...");
     }
 
     @Test

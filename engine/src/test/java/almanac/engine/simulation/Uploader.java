@@ -193,7 +193,9 @@ final class Uploader {
             if (reply.refusal() != null) {
                 assertThat(ask.ledger.isOlderThanHistory(ask.binding.sinceMillis)
                                 || !work.auditor.isRemembered(ask.binding)
-                                || (!ask.isDryRun() && ask.ledger.mayHaveExpired(result.version() - 1)))
+                                || (ask.isDryRun()
+                                        ? ask.ledger.purgedStep > ask.binding.firstStep
+                                        : ask.ledger.mayHaveExpired(result.version() - 1)))
                         .as("%s for the report of %s", reply.refusal(), ask)
                         .isTrue();
                 return;

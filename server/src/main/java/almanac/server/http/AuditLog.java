@@ -94,10 +94,13 @@ final class AuditLog {
                         .collect(Collectors.joining("&", "?", ""));
     }
 
-    /** A part of a URL as it was sent, unless it holds a secret. */
+    /** A part of a URL as it was sent, unless it holds a secret, or further parts that may be a row's key. */
     private String shown(String encoded) {
         try {
             String text = StrictText.percentDecoded(encoded);
+            if (text.contains("/") || text.contains("=")) {
+                return HIDDEN;
+            }
             String masked = Tokens.withoutSecrets(text);
             if (!masked.equals(text)) {
                 return masked;
