@@ -13,7 +13,7 @@ Independent testers, which are models. A model fixed it.
 
 ## Cause
 
-The connection ended when it turned reading on again after the end of its input, which it did once less than 64 KiB of commands were left. Why Netty or Vert.x then closes it was not traced.
+The connection ended when it turned reading on again after the end of its input, which it did once less than 64 KiB of commands were left. The reason is [a bug of Netty](resp-half-close-full-socket.md).
 
 ## Fix
 

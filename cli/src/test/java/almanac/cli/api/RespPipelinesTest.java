@@ -82,6 +82,20 @@ class RespPipelinesTest extends ApiContract {
         }
     }
 
+    @Test
+    void clientThatClosesItsSideGetsEveryReplyThoughTheyFillTheSocket() throws Exception {
+        String name = "x".repeat(1000);
+        http.put(table + "/rows/a", "{'name':'" + name + "'}").ok();
+        http.get(table + "/rows/a?min_version=2").ok();
+        for (int commands = 5000; commands <= 12_000; commands += 1000) {
+            try (Wire wire = connect()) {
+                wire.send(("HGET " + prices + ":a name\r\n").repeat(commands)).endOutput();
+                Thread.sleep(500);
+                assertThat(wire.rest().lines().filter(name::equals).count()).isEqualTo(commands);
+            }
+        }
+    }
+
     private Wire connect() throws IOException {
         NodeConfig node = cluster.config().node("serve-1");
         Wire wire = new Wire(node.host(), node.respPort());

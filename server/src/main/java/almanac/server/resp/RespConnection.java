@@ -103,6 +103,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        EpollWatch.keep(channel);
         stallCheck = channel.eventLoop()
                 .scheduleWithFixedDelay(() -> checkStall(), STALL_SECONDS, STALL_SECONDS, TimeUnit.SECONDS);
     }
@@ -143,6 +144,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            EpollWatch.inputEnded(channel);
             resumeSoon();
         } else {
             context.fireUserEventTriggered(event);
@@ -374,7 +376,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void flush() {
         boolean needsFlush = replies.sendStaged();
         watchForDeepPipeline();
-        // Turning it on again after the end of the input would close the connection.
         setReading(!inputEnded
                 && (ending
                         || readAhead.readsOn()
