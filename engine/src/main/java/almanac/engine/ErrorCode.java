@@ -41,7 +41,8 @@ public enum ErrorCode {
     TABLE_DAMAGED(500),
     UNAVAILABLE(503),
     VERSION_NOT_REACHED(503),
-    STORAGE_FULL(507);
+    STORAGE_FULL(507),
+    NODE_TOO_SMALL(507);
 
     private final int status;
 

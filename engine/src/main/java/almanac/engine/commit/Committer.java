@@ -7,6 +7,8 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.NodeLimit;
+import almanac.engine.catalog.Transaction;
 import almanac.engine.history.History;
 import almanac.engine.quota.Allowances;
 import almanac.engine.quota.Quotas;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Answers {@link Write}s. It keeps a {@link TableWriter} for each busy table, and for the most recent idle ones. */
 public final class Committer {
@@ -58,7 +61,29 @@ public final class Committer {
         return compactionDebt.get();
     }
 
+    /** Edits that this node could never hold are refused as their key's outcome, since another may have or get them too. */
     private CompletableFuture<Outcome> write(Write write) {
+        if (!(write.operation() instanceof Operation.EditRows rows)) {
+            return admit(write);
+        }
+        Request request = rows.request();
+        TableName table = write.table();
+        long revision = write.revision();
+        Function<Throwable, CompletableFuture<Outcome>> orRefuse = failure -> {
+            if (AlmanacException.unwrap(failure) instanceof AlmanacException e && NodeLimit.isCauseOf(e)) {
+                Outcome refused = new Outcome.Refused(e.problem());
+                return admit(new Write(table, revision, new Operation.Settle(request, refused, new Transaction().toSwap())));
+            }
+            return CompletableFuture.failedFuture(failure);
+        };
+        try {
+            return admit(write).exceptionallyCompose(orRefuse);
+        } catch (AlmanacException e) {
+            return orRefuse.apply(e);
+        }
+    }
+
+    private CompletableFuture<Outcome> admit(Write write) {
         // Outcomes and commits age from the mirror's revision, so an old mirror would have them expire early.
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");

@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.port.Body;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
@@ -82,6 +83,17 @@ final class Intake implements AutoCloseable {
                 throw e;
             }
             return new FileDigests("", "");
+        }
+    }
+
+    /** Reads to the end, and throws if only this node's memory keeps it from the file's digests. */
+    void requireRoomToRead() {
+        try {
+            node.await(digesting());
+        } catch (AlmanacException e) {
+            if (NodeLimit.isCauseOf(e)) {
+                throw e;
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
@@ -80,6 +81,8 @@ public final class Uploads {
                 throw Request.keyReused();
             }
             return end.orThrow();
+        } catch (AlmanacException e) {
+            throw draft.bindsKey() ? NodeLimit.toldTo(caller, e) : e;
         }
     }
 
@@ -157,6 +160,7 @@ public final class Uploads {
         if (end.digest() == null) {
             return blamesFile && end.read() != null && !body.repeats(end.read());
         }
+        intake.requireRoomToRead();
         String digest = intake.digests().like(end.digest());
         return digest.isEmpty() ? end.result() != null || blamesFile : !digest.equals(end.digest());
     }

@@ -2,6 +2,7 @@ package almanac.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
@@ -9,6 +10,7 @@ import almanac.engine.Page;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.admit.Charge;
+import almanac.engine.admit.NodeLimit;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -224,7 +226,11 @@ final class Exchange {
         byte[] bytes = capacity.compute(() -> digests.checked(body.join()));
         long more = capacity.compute(() -> StrictJson.bytesToHold(bytes)) - body.chargedBytes();
         if (more > 0) {
-            charge().await(more);
+            try {
+                charge().await(more);
+            } catch (AlmanacException e) {
+                throw entry().route().isRead() ? e : NodeLimit.toldTo(caller(), e);
+            }
         } else {
             charge().giveBack(-more);
         }

@@ -1,7 +1,7 @@
 package almanac.server.parse;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.admit.Leases;
+import almanac.engine.admit.NodeLimit;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -35,7 +35,7 @@ final class PageMemory {
     /** Waits for as long as {@code check} doesn't throw. Returns what gives the bytes back. */
     Runnable take(long bytes, Runnable check) {
         if (bytes > limitBytes) {
-            throw ErrorCode.TOO_LARGE.because("Reading this Parquet file's footer or a row group's pages needs "
+            throw NodeLimit.exceeded(limitBytes, "Reading this Parquet file's footer or a row group's pages needs "
                     + (bytes >> 20) + " MiB at once, and a builder has " + (limitBytes >> 20)
                     + " MiB for that. Write smaller row groups (DuckDB: ROW_GROUP_SIZE), or several files.");
         }

@@ -1,0 +1,28 @@
+package almanac.engine.admit;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+
+/** That work never fits is the verdict of one node. Heaps differ, so another may save a write that this one can't hold. */
+public final class NodeLimit {
+    private static final String FIELD = "node_limit_bytes";
+
+    private NodeLimit() {}
+
+    public static AlmanacException exceeded(long limitBytes, String message) {
+        return ErrorCode.TOO_LARGE.because(message).with(FIELD, limitBytes);
+    }
+
+    public static boolean isCauseOf(Throwable failure) {
+        return AlmanacException.unwrap(failure) instanceof AlmanacException e
+                && e.problem().details().containsKey(FIELD);
+    }
+
+    /** What a writer is told of a failure that was not saved as its key's outcome. Under a key, this one is no refusal. */
+    public static AlmanacException toldTo(Caller writer, AlmanacException failure) {
+        return writer.isKeyOwn() && isCauseOf(failure)
+                ? ErrorCode.NODE_TOO_SMALL.because(failure.problem().message())
+                : failure;
+    }
+}

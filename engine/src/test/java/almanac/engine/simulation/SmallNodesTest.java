@@ -1,0 +1,67 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
+import almanac.engine.ErrorCode;
+import almanac.engine.admit.Budget;
+import almanac.engine.commit.Edit;
+import almanac.engine.port.Body;
+import almanac.engine.port.Encoding;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What one node has no memory for, a larger one may save under the same key. */
+class SmallNodesTest {
+    private static final Edit WIDE = Edit.of(Edit.Op.PUT, "k0", Map.of("a", "x".repeat(1_000_000)));
+
+    @Test
+    void committerRefusesWhatItCannotHoldOnlyAsTheOutcomeOfItsKey() {
+        Scene.small(scene -> {
+            FairnessTest.makeTables(scene);
+            List<Edit> huge = Collections.nCopies(127, WIDE);
+            Ask saved = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
+            scene.send(saved);
+            Caller refused = new Caller("", "refused");
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> edit(scene, saved.caller, huge));
+            assertRefused(ErrorCode.TOO_LARGE, () -> edit(scene, refused, huge));
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> edit(scene, refused, List.of(WIDE)));
+        });
+    }
+
+    @Test
+    void builderLeavesOpenTheOutcomeOfAFileThatItCannotHoldUnlessThatHasNoKey() {
+        Scene.small(scene -> {
+            Body tooWide = () -> CompletableFuture.completedFuture(new byte[0]).thenApply(bytes -> {
+                new Budget(scene.outside, "small", 1 << 20).charge("acme", 2 << 20);
+                return bytes;
+            });
+            Ask ask = scene.upload(TABLE, "", Scene.file(1, "1"));
+            Runnable leftOpen = () -> assertThatThrownBy(() -> replace(scene, ask, true, tooWide))
+                    .isInstanceOfSatisfying(
+                            AlmanacException.class,
+                            e -> assertThat(e.code().code()).isEqualTo("node_too_small"));
+            leftOpen.run();
+            scene.send(ask);
+            leftOpen.run();
+            Ask keyless = scene.upload(TABLE, "", Scene.file(1, "2"));
+            assertRefused(ErrorCode.TOO_LARGE, () -> replace(scene, keyless, false, tooWide));
+        });
+    }
+
+    private static void edit(Scene scene, Caller caller, List<Edit> edits) {
+        scene.call(engine -> Scene.edit(engine, TABLE, caller, edits));
+    }
+
+    private static void replace(Scene scene, Ask ask, boolean isKeyOwn, Body body) {
+        Caller caller = new Caller(ask.caller.token(), ask.caller.idempotencyKey(), isKeyOwn);
+        scene.call(engine -> engine.builder().uploads().replace(TABLE, caller, ask.options(), body, Encoding.PLAIN));
+    }
+}
