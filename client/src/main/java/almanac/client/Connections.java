@@ -24,15 +24,31 @@ final class Connections {
         http = (tls == null ? builder : builder.sslContext(tls)).build();
     }
 
-    <T> CompletableFuture<HttpResponse<T>> send(HttpRequest request, HttpResponse.BodyHandler<T> reader) {
+    /**
+     * The JDK completes its own future in the common pool, whose workers may all be waiting for replies. So this one is completed
+     * by the reader of the body. Cancelling it ends the request.
+     */
+    <T> CompletableFuture<T> send(HttpRequest request, HttpResponse.BodyHandler<T> reader) {
         HttpClient client = http;
         if (client == null) {
             return CompletableFuture.failedFuture(new IOException("closed"));
         }
-        CompletableFuture<HttpResponse<T>> reply = client.sendAsync(request, reader);
+        CompletableFuture<T> reply = new CompletableFuture<>();
+        CompletableFuture<?> sent = client.sendAsync(
+                request, head -> HttpResponse.BodySubscribers.mapping(reader.apply(head), reply::complete));
+        sent.whenComplete((response, failure) -> {
+            if (failure != null) {
+                reply.completeExceptionally(failure);
+            }
+        });
         Runnable cancel = () -> reply.cancel(true);
         cancels.add(cancel);
-        reply.whenComplete((response, failure) -> cancels.remove(cancel));
+        reply.whenComplete((response, failure) -> {
+            cancels.remove(cancel);
+            if (reply.isCancelled()) {
+                sent.cancel(true);
+            }
+        });
         if (isClosed()) {
             cancel.run();
         }

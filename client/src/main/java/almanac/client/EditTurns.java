@@ -3,7 +3,6 @@ package almanac.client;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -31,30 +30,6 @@ final class EditTurns {
         }
     }
 
-    /** The JDK hands replies over in the common pool, so a caller that waits there must be stood in for. */
-    private static final class Wait implements ForkJoinPool.ManagedBlocker {
-        private final Condition moved;
-        private final long deadlineNanos;
-        boolean isOverdue;
-
-        Wait(Condition moved, long deadlineNanos) {
-            this.moved = moved;
-            this.deadlineNanos = deadlineNanos;
-        }
-
-        @Override
-        @SuppressWarnings("WaitNotInLoop")
-        public boolean block() throws InterruptedException {
-            isOverdue = moved.awaitNanos(deadlineNanos - System.nanoTime()) <= 0;
-            return true;
-        }
-
-        @Override
-        public boolean isReleasable() {
-            return false;
-        }
-    }
-
     /** Waits for a turn, which must be {@link #end ended}. Returns false if none came by then. */
     boolean await(TableName table, long deadlineNanos) throws InterruptedException {
         lock.lock();
@@ -63,9 +38,8 @@ final class EditTurns {
         try {
             while (isBehindOthers || !line.hasRoom()) {
                 isBehindOthers = false;
-                Wait wait = new Wait(line.moved, deadlineNanos);
-                ForkJoinPool.managedBlock(wait);
-                if (wait.isOverdue) {
+                if (Objects.requireNonNull(Waits.of(() -> line.moved.awaitNanos(deadlineNanos - System.nanoTime())))
+                        <= 0) {
                     return false;
                 }
             }

@@ -3,15 +3,15 @@ package almanac.client;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpResponse;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,13 +31,14 @@ final class Exchange {
     /** The deadline may be shorter than one attempt at an upload, which still deserves a few. */
     private static final int LENGTHY_ATTEMPTS = 3;
 
-    private record Attempt(HttpNode node, long sentAtNanos, CompletableFuture<HttpResponse<Response>> reply) {}
+    private record Attempt(HttpNode node, long sentAtNanos, CompletableFuture<Response> reply) {}
 
     private final Transport transport;
     private final Call call;
     private final long deadlineNanos;
     private final List<HttpNode> tried = new ArrayList<>();
     private final List<Attempt> open = new ArrayList<>();
+    private final Set<HttpNode> tooSmall = new HashSet<>();
     private final BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
     private long patienceNanos;
     private long readPatienceNanos;
@@ -68,7 +69,8 @@ final class Exchange {
         try {
             turnOf = awaitTurn();
             while (true) {
-                Attempt attempt = nextEnded(advance(System.nanoTime()));
+                long waitNanos = advance(System.nanoTime());
+                Attempt attempt = Waits.of(() -> ended.poll(waitNanos, TimeUnit.NANOSECONDS));
                 if (transport.isClosed()) {
                     last = Problem.closed();
                     throw giveUp();
@@ -102,27 +104,6 @@ final class Exchange {
         return table;
     }
 
-    /** The JDK hands over replies in the common pool, so a caller in that pool must tell it of the wait. */
-    private @Nullable Attempt nextEnded(long waitNanos) throws InterruptedException {
-        var wait = new ForkJoinPool.ManagedBlocker() {
-            @Nullable
-            Attempt attempt;
-
-            @Override
-            public boolean block() throws InterruptedException {
-                attempt = ended.poll(waitNanos, TimeUnit.NANOSECONDS);
-                return true;
-            }
-
-            @Override
-            public boolean isReleasable() {
-                return false;
-            }
-        };
-        ForkJoinPool.managedBlock(wait);
-        return wait.attempt;
-    }
-
     /** Does what is due, and returns how long to wait for an attempt to end. */
     private long advance(long now) {
         if (call.isLengthy() && !open.isEmpty()) {
@@ -148,7 +129,7 @@ final class Exchange {
         endResending();
         if (!open.isEmpty()) {
             open.forEach(silent -> silent.node().suspect());
-            isResending = transport.resends().tryAcquire();
+            isResending = transport.resends(call).tryTake(call.table());
             if (!isResending) {
                 nextAttemptNanos = now + ThreadLocalRandom.current().nextLong(patienceNanos / 2, patienceNanos);
                 return;
@@ -176,7 +157,7 @@ final class Exchange {
         attempt.reply().cancel(true);
         attempt.reply().thenAccept(reply -> {
             try {
-                reply.body().stream().close();
+                reply.stream().close();
             } catch (IOException ignored) {
                 // The connection is gone either way.
             }
@@ -187,7 +168,7 @@ final class Exchange {
     private void endResending() {
         if (isResending) {
             isResending = false;
-            transport.resends().release();
+            transport.resends(call).end(call.table());
         }
     }
 
@@ -212,7 +193,7 @@ final class Exchange {
     private @Nullable Response judge(Attempt attempt) {
         Response response;
         try {
-            response = attempt.reply().join().body();
+            response = attempt.reply().join();
         } catch (CompletionException failure) {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
             failIfFileChanged();
@@ -244,6 +225,10 @@ final class Exchange {
         if (response.isRefusal()) {
             throw refusal(response.problem());
         }
+        if (response.problem().code().equals("node_too_small")) {
+            lookForLargerNode(attempt.node(), response.problem());
+            return null;
+        }
         if (response.json().at("/error/stopping").asBoolean(false)) {
             attempt.node().noteAway();
         }
@@ -256,6 +241,20 @@ final class Exchange {
             throw giveUp();
         }
         return null;
+    }
+
+    /** That attempt wrote nothing. A file goes to a builder whichever node gets it, so it is not sent again. */
+    private void lookForLargerNode(HttpNode small, Problem problem) {
+        last = problem;
+        tooSmall.add(small);
+        if (open.isEmpty() && (call.isLengthy() || tooSmall.size() == transport.nodeCount())) {
+            throw mayHaveLanded || !call.hasFreshKey()
+                    ? giveUp()
+                    : new RefusedException(Problem.of(413, "too_large", problem.message()));
+        }
+        if (open.isEmpty()) {
+            retryAfter(problem, 0);
+        }
     }
 
     private void failIfFileChanged() {

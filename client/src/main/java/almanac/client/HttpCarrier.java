@@ -2,7 +2,6 @@ package almanac.client;
 
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
-import java.net.http.HttpResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -120,7 +119,7 @@ final class HttpCarrier implements Carrier {
     /** A balancer may give any request to a frozen node, so a silent one is repeated, and stays open. */
     private void attempt(Batch batch, Call call) {
         HttpNode node = transport.choose(batch.tried);
-        CompletableFuture<HttpResponse<Response>> reply = transport.attempt(call, node);
+        CompletableFuture<Response> reply = transport.attempt(call, node);
         batch.tried.add(node);
         batch.replies.add(reply);
         batch.open++;
@@ -140,7 +139,7 @@ final class HttpCarrier implements Carrier {
                     lost.cancel(false);
                     if (!batch.hasEnded) {
                         batch.open--;
-                        ended(batch, node, response == null ? null : response.body());
+                        ended(batch, node, response);
                         flush();
                     }
                 },

@@ -2,7 +2,7 @@ package almanac.client;
 
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -81,14 +81,15 @@ final class HttpNode {
             HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/health"))
                     .timeout(PROBE_TIMEOUT)
                     .build();
-            http.send(request, BodyHandlers.discarding()).thenAccept(response -> {
-                heardAtNanos = System.nanoTime();
-                if (away) {
-                    backAtNanos = heardAtNanos;
-                    away = response.statusCode() != 200;
-                }
-                suspect = response.statusCode() != 200;
-            });
+            http.send(request, head -> BodySubscribers.replacing(head.statusCode()))
+                    .thenAccept(status -> {
+                        heardAtNanos = System.nanoTime();
+                        if (away) {
+                            backAtNanos = heardAtNanos;
+                            away = status != 200;
+                        }
+                        suspect = status != 200;
+                    });
         }
     }
 }

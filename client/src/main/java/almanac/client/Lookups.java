@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -95,6 +96,12 @@ public final class Lookups implements AutoCloseable {
             }
         }
         try {
+            Semaphore ended = new Semaphore(0);
+            result.whenComplete((rows, failure) -> ended.release());
+            Waits.of(() -> {
+                ended.acquire();
+                return null;
+            });
             return result.get();
         } catch (ExecutionException failed) {
             throw ((AlmanacClientException) Objects.requireNonNull(failed.getCause())).here();

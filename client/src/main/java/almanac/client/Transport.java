@@ -2,20 +2,17 @@ package almanac.client;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpResponse;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends calls to the cluster's nodes in turn, passing over those that have not been answering. Thread-safe. */
 final class Transport {
     private static final int MOST_COMMITTERS = 200_000;
-    private static final int RESENDS_AT_ONCE = 128;
 
     private final Connections http;
     private final SeenVersions seen = new SeenVersions();
@@ -25,7 +22,8 @@ final class Transport {
     private final Map<TableName, HttpNode> committers = new ConcurrentHashMap<>();
     private final Packing packing;
     private final EditTurns editTurns = new EditTurns();
-    private final Semaphore resends = new Semaphore(RESENDS_AT_ONCE);
+    private final ResendTurns resentReads = new ResendTurns();
+    private final ResendTurns resentWrites = new ResendTurns();
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
@@ -56,9 +54,9 @@ final class Transport {
         return editTurns;
     }
 
-    /** The turns of calls to be sent again while an earlier attempt is open. */
-    Semaphore resends() {
-        return resends;
+    /** Reads have turns of their own, since they can be answered while no write can. */
+    ResendTurns resends(Call call) {
+        return call.idempotencyKey() == null ? resentReads : resentWrites;
     }
 
     boolean isClosed() {
@@ -116,26 +114,25 @@ final class Transport {
         }
     }
 
-    CompletableFuture<HttpResponse<Response>> attempt(Call call, HttpNode node) {
+    CompletableFuture<Response> attempt(Call call, HttpNode node) {
         Payload file = call.payload();
         Braid braid = file == null ? null : file.braid();
         return braid == null ? request(call, node) : braided(call, braid, node);
     }
 
-    private CompletableFuture<HttpResponse<Response>> request(Call call, HttpNode node) {
+    private CompletableFuture<Response> request(Call call, HttpNode node) {
         return http.send(call.to(node.url(), token), Response.reader(call));
     }
 
     /** The attempt's further requests end with it, and it fails if one of them has lost something. */
-    private CompletableFuture<HttpResponse<Response>> braided(Call call, Braid braid, HttpNode node) {
-        CompletableFuture<HttpResponse<Response>> outcome = new CompletableFuture<>();
+    private CompletableFuture<Response> braided(Call call, Braid braid, HttpNode node) {
+        CompletableFuture<Response> outcome = new CompletableFuture<>();
         Braid.Attempt attempt = braid.begin((id, records) -> {
-            CompletableFuture<HttpResponse<Response>> strand = request(call.strand(id, records), node);
+            CompletableFuture<Response> strand = request(call.strand(id, records), node);
             outcome.whenComplete((reply, failure) -> strand.cancel(true));
-            return strand.handle(
-                    (reply, failure) -> reply != null && reply.body().isSuccess());
+            return strand.handle((reply, failure) -> reply != null && reply.isSuccess());
         });
-        CompletableFuture<HttpResponse<Response>> first = request(call.header(Braid.HEADER, attempt.id), node);
+        CompletableFuture<Response> first = request(call.header(Braid.HEADER, attempt.id), node);
         first.whenComplete((reply, failure) -> {
             if (failure == null) {
                 outcome.complete(reply);

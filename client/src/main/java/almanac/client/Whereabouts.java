@@ -1,6 +1,5 @@
 package almanac.client;
 
-import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,9 +51,9 @@ final class Whereabouts {
     }
 
     private void ask() {
-        CompletableFuture<HttpResponse<Response>> reply = transport.attempt(write.question(), node);
+        CompletableFuture<Response> reply = transport.attempt(write.question(), node);
         reply.thenAccept(answer -> {
-            if (!speaksAgainst(answer.body())) {
+            if (!speaksAgainst(answer)) {
                 doubts.set(0);
             }
         });

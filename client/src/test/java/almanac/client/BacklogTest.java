@@ -9,7 +9,9 @@ import almanac.client.FakeHttpNode.Answer;
 import almanac.client.FakeHttpNode.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -63,20 +65,49 @@ class BacklogTest {
                 List.of(node.url()), "secret", new ClientOptions(Duration.ofSeconds(1), Duration.ofMillis(10)));
         try {
             Table table = new Table(transport, transport.seen(), PRICES);
-            transport.resends().drainPermits();
+            ResendTurns turns = takeAllTurnsOfWrites(transport);
             assertThatThrownBy(() -> table.delete("once")).isInstanceOf(OutcomeUnknownException.class);
             assertThat(node.requests).hasSizeLessThan(2);
 
-            transport.resends().release();
+            turns.end(PRICES);
             await(() -> {
                 node.requests.clear();
                 assertThatThrownBy(() -> table.delete("often")).isInstanceOf(OutcomeUnknownException.class);
                 List<String> keys = node.requests.stream().map(Request::key).toList();
                 return keys.size() > keys.stream().distinct().count() + 1;
             });
-            assertThat(transport.resends().availablePermits()).isOne();
+            assertThat(List.of(turns.tryTake(PRICES), turns.tryTake(PRICES))).containsExactly(true, false);
         } finally {
             transport.close();
         }
+    }
+
+    @Test
+    void editsThatHoldAllTurnsLeaveReadsAndOtherTablesTheirs() {
+        Set<String> seen = ConcurrentHashMap.newKeySet();
+        try (FakeHttpNode slow = new FakeHttpNode(request -> seen.add(request.line())
+                ? Answer.STALL
+                : Answer.ok("{'version': 7, 'key': 'k', 'row': {'k': 'k'}}").with("Almanac-Version", "7"))) {
+            Transport transport = new Transport(List.of(slow.url()), "secret", ClientOptions.DEFAULT);
+            try {
+                takeAllTurnsOfWrites(transport);
+                assertThat(new Table(transport, transport.seen(), PRICES)
+                                .get("k")
+                                .version())
+                        .isEqualTo(7);
+                Table other = new Table(transport, transport.seen(), TableName.parse("acme/hosts"));
+                assertThat(other.delete("k").version()).isEqualTo(7);
+            } finally {
+                transport.close();
+            }
+        }
+    }
+
+    private static ResendTurns takeAllTurnsOfWrites(Transport transport) {
+        ResendTurns turns = transport.resends(Call.write("PUT", "/"));
+        for (int turn = 0; turn < ResendTurns.AT_ONCE; turn++) {
+            assertThat(turns.tryTake(PRICES)).isTrue();
+        }
+        return turns;
     }
 }

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class RetriesTest {
     private static final Answer SAVED = Answer.ok("{'version': 7}");
+    private static final Answer TOO_SMALL = Answer.error(507, "node_too_small");
     private static final ClientOptions PATIENT = ClientOptions.DEFAULT.withPatience(Duration.ofMinutes(1));
     private static final ClientOptions HASTY = ClientOptions.DEFAULT.withPatience(Duration.ofMillis(100));
 
@@ -57,6 +58,30 @@ class RetriesTest {
         }
         return Almanac.connect(nodes.stream().map(FakeHttpNode::url).toList(), "secret", options)
                 .table("acme/prices");
+    }
+
+    @Test
+    void writeThatANodeIsTooSmallForGoesToAnother() {
+        assertThat(answering(PATIENT, TOO_SMALL, TOO_SMALL, SAVED).delete("a").version())
+                .isEqualTo(7);
+    }
+
+    @Test
+    void writeThatEveryNodeIsTooSmallForIsRefusedUnlessItMayBeARetry() {
+        Table table = answering(PATIENT, TOO_SMALL);
+        assertThatThrownBy(() -> table.delete("a"))
+                .isInstanceOfSatisfying(
+                        RefusedException.class,
+                        refused -> assertThat(refused.code()).isEqualTo("too_large"));
+        assertThat(requests).hasSize(3);
+        assertThatThrownBy(() -> table.delete("a", WriteOptions.DEFAULT.idempotencyKey("mine")))
+                .isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    @Test
+    void nodesThatAreTooSmallSayNothingOfAnAttemptThatGotNoReply() {
+        Table table = answering(PATIENT, Answer.HANG_UP, TOO_SMALL);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
     }
 
     @Test

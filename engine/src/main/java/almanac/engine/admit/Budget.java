@@ -147,9 +147,11 @@ public final class Budget {
     void requireEverFits(long amount) {
         long most = bytes - bytes / RESERVED_PART;
         if (amount > most) {
-            throw NodeLimit.exceeded(most, "This request needs " + Math.ceilDiv(amount, 1 << 20)
-                    + " MiB of memory, and node " + node + " has " + (most >> 20)
-                    + " for one. Split it into several, or ask the operator for a larger heap.");
+            throw NodeLimit.exceeded(
+                    most,
+                    "This request needs " + Math.ceilDiv(amount, 1 << 20)
+                            + " MiB of memory, and node " + node + " has " + (most >> 20)
+                            + " for one. Split it into several, or ask the operator for a larger heap.");
         }
     }
 

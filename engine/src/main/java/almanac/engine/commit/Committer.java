@@ -72,7 +72,8 @@ public final class Committer {
         Function<Throwable, CompletableFuture<Outcome>> orRefuse = failure -> {
             if (AlmanacException.unwrap(failure) instanceof AlmanacException e && NodeLimit.isCauseOf(e)) {
                 Outcome refused = new Outcome.Refused(e.problem());
-                return admit(new Write(table, revision, new Operation.Settle(request, refused, new Transaction().toSwap())));
+                return admit(
+                        new Write(table, revision, new Operation.Settle(request, refused, new Transaction().toSwap())));
             }
             return CompletableFuture.failedFuture(failure);
         };

@@ -35,9 +35,11 @@ final class PageMemory {
     /** Waits for as long as {@code check} doesn't throw. Returns what gives the bytes back. */
     Runnable take(long bytes, Runnable check) {
         if (bytes > limitBytes) {
-            throw NodeLimit.exceeded(limitBytes, "Reading this Parquet file's footer or a row group's pages needs "
-                    + (bytes >> 20) + " MiB at once, and a builder has " + (limitBytes >> 20)
-                    + " MiB for that. Write smaller row groups (DuckDB: ROW_GROUP_SIZE), or several files.");
+            throw NodeLimit.exceeded(
+                    limitBytes,
+                    "Reading this Parquet file's footer or a row group's pages needs "
+                            + (bytes >> 20) + " MiB at once, and a builder has " + (limitBytes >> 20)
+                            + " MiB for that. Write smaller row groups (DuckDB: ROW_GROUP_SIZE), or several files.");
         }
         Leases.Lease lease = leases.ask(OWNER, bytes, false);
         try {

@@ -38,7 +38,8 @@ final class EpollWatch {
 
     private static Method findSetFlag() {
         try {
-            Method method = Class.forName("io.netty.channel.epoll.AbstractEpollChannel", false, Channel.class.getClassLoader())
+            Method method = Class.forName(
+                            "io.netty.channel.epoll.AbstractEpollChannel", false, Channel.class.getClassLoader())
                     .getDeclaredMethod("setFlag", int.class);
             method.setAccessible(true);
             return method;
