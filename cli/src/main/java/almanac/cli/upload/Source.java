@@ -4,9 +4,9 @@ import almanac.client.Csv;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.FileFormat;
 import almanac.server.csv.OtherFormats;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,8 +50,10 @@ final class Source implements AutoCloseable {
         }
         Path copy = Files.createTempFile("almanac-upload-", "");
         copy.toFile().deleteOnExit();
-        try (OutputStream sink = Files.newOutputStream(copy)) {
+        try (FileOutputStream sink = new FileOutputStream(copy.toFile())) {
             stream.transferTo(sink);
+            // Only a sync tells of a write that the disk lost, and the request's digest is of what the disk gives back.
+            sink.getFD().sync();
         }
         return new Source(name, Files.newInputStream(copy), copy, givenFormat);
     }

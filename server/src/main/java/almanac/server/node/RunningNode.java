@@ -25,6 +25,7 @@ import almanac.server.identity.Witnesses;
 import almanac.server.net.IdleConnections;
 import almanac.server.net.PeerNetwork;
 import almanac.server.parse.ParallelRowParser;
+import almanac.server.parse.Spools;
 import almanac.server.pointer.PointerService;
 import almanac.server.pointer.RemotePointerStore;
 import almanac.server.resp.RespServer;
@@ -130,20 +131,6 @@ public final class RunningNode implements AutoCloseable {
         long servingHere = cluster.with(Role.SERVE).stream()
                 .filter(node -> node.host().equals(self.host()))
                 .count();
-        ParallelRowParser parser = null;
-        if (self.has(Role.BUILD)) {
-            int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
-            int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
-            int comparingThreads = (int) cluster.setting("build_threads", Math.max(threads, cores * 3 / 8));
-            long heapBytes = Runtime.getRuntime().maxMemory();
-            parser = own(new ParallelRowParser(
-                    threads,
-                    comparingThreads,
-                    heapBytes / 16,
-                    heapBytes / 4,
-                    shared.workspace().leases(),
-                    folder));
-        }
         CopyFolder disk = new CopyFolder(
                 folderOfCopies(self, folder),
                 store,
@@ -157,9 +144,23 @@ public final class RunningNode implements AutoCloseable {
                                         2,
                                         Runtime.getRuntime().maxMemory()
                                                 / HEAP_PER_COPY_THREAD
-                                                / (parser == null ? 1 : 2)),
+                                                / (self.has(Role.BUILD) ? 2 : 1)),
                                 Math.clamp(cores / 2 / Math.max(1, servingHere), cluster.spansHosts() ? 4 : 2, 8))),
                 Trash.bytesPerSecond(cluster));
+        ParallelRowParser parser = null;
+        if (self.has(Role.BUILD)) {
+            int mostThreads = servingHere > 0 ? BUILD_THREADS_BESIDE_LOOKUPS : Integer.MAX_VALUE;
+            int threads = (int) cluster.setting("build_threads", Math.clamp(cores * 5 / 8, 2, mostThreads));
+            int comparingThreads = (int) cluster.setting("build_threads", Math.max(threads, cores * 3 / 8));
+            long heapBytes = Runtime.getRuntime().maxMemory();
+            parser = own(new ParallelRowParser(
+                    threads,
+                    comparingThreads,
+                    heapBytes / 16,
+                    heapBytes / 4,
+                    shared.workspace().leases(),
+                    new Spools(folder, disk::failed)));
+        }
         // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
         long budgetBytes =
                 cluster.setting("budget_megabytes", Runtime.getRuntime().maxMemory() / (parser == null ? 3 : 4) >> 20)

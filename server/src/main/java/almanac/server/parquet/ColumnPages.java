@@ -4,7 +4,6 @@ import almanac.server.csv.RowText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesInput;
@@ -43,14 +42,14 @@ final class ColumnPages {
     private @Nullable ValuesReader values;
     private int leftInPage;
 
-    ColumnPages(FileChannel file, Column column, Footer.Chunk chunk) {
+    ColumnPages(Spool file, Column column, Footer.Chunk chunk) {
         this.column = column;
         codec = chunk.codec();
         pages = new FileRange(file, chunk.start(), chunk.end());
     }
 
     /** Reads and checks only the pages' headers. */
-    static Sizes measure(FileChannel file, Footer.Chunk chunk, long rows) {
+    static Sizes measure(Spool file, Footer.Chunk chunk, long rows) {
         FileRange pages = new FileRange(file, chunk.start(), chunk.end());
         long dictionaryBytes = 0;
         long pageBytes = 0;

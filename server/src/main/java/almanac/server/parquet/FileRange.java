@@ -1,29 +1,23 @@
 package almanac.server.parquet;
 
 import almanac.server.csv.CsvFault;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import shaded.parquet.org.apache.thrift.TBase;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
-/** Reads a stretch of a file from front to back. A failure of the disk is an {@link UncheckedIOException}. */
+/** Reads a stretch of a file from front to back. A failure of the disk is a {@link Spool.DiskException}. */
 final class FileRange {
     private static final int BUFFER_BYTES = 512;
 
-    /** The JDK reads into the heap through a direct buffer of the same size, which each thread keeps. */
-    private static final int MAX_READ_BYTES = 256 << 10;
-
-    private final FileChannel file;
+    private final Spool file;
     private final long end;
     private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
     private long position;
 
-    FileRange(FileChannel file, long start, long end) {
+    FileRange(Spool file, long start, long end) {
         this.file = file;
         this.position = start;
         this.end = end;
@@ -59,7 +53,7 @@ final class FileRange {
         try {
             structure.read(new TCompactProtocol(new TIOStreamTransport(limited), limit, limit));
             return structure;
-        } catch (UncheckedIOException e) {
+        } catch (Spool.DiskException e) {
             throw e;
         } catch (TException | RuntimeException | StackOverflowError _) {
             throw damaged(what + " can't be read");
@@ -68,9 +62,7 @@ final class FileRange {
 
     byte[] readBytes(int length) {
         byte[] bytes = new byte[length];
-        for (int done = 0; done < length; done += MAX_READ_BYTES) {
-            fill(ByteBuffer.wrap(bytes, done, Math.min(MAX_READ_BYTES, length - done)), position + done);
-        }
+        fill(ByteBuffer.wrap(bytes), position);
         pass(length);
         return bytes;
     }
@@ -93,16 +85,9 @@ final class FileRange {
     }
 
     private void fill(ByteBuffer target, long from) {
-        try {
-            for (long at = from; target.hasRemaining(); ) {
-                int count = file.read(target, at);
-                if (count < 0) {
-                    throw damaged("it ends too soon");
-                }
-                at += count;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (from + target.remaining() > file.size()) {
+            throw damaged("it ends too soon");
         }
+        file.read(from, target);
     }
 }

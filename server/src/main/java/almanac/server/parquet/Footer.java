@@ -6,10 +6,8 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Problem;
 import almanac.server.csv.CsvFault;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
@@ -36,11 +34,11 @@ public record Footer(List<Column> columns, List<Group> groups) {
     record Chunk(long start, long end, CompressionCodec codec) {}
 
     /** What {@link #read} needs. */
-    public static long memoryFor(FileChannel file) throws IOException {
+    public static long memoryFor(Spool file) {
         return EXPANSION * lengthIn(file);
     }
 
-    public static Footer read(FileChannel file) throws IOException {
+    public static Footer read(Spool file) {
         long end = file.size() - TAIL_BYTES;
         long start = end - lengthIn(file);
         FileMetaData stated = new FileRange(file, start, end).read(new FileMetaData(), end - start, "its footer");
@@ -75,7 +73,7 @@ public record Footer(List<Column> columns, List<Group> groups) {
         return columns.stream().map(column -> column.name().strip()).toList();
     }
 
-    private static long lengthIn(FileChannel file) throws IOException {
+    private static long lengthIn(Spool file) {
         long size = file.size();
         if (size == 0) {
             throw ErrorCode.EMPTY_UPLOAD.because("The file is empty. Check the job that wrote it.");

@@ -6,8 +6,6 @@ import almanac.server.csv.Places;
 import almanac.server.csv.RowSource;
 import almanac.server.csv.RowText;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.util.List;
 
 /** The rows of one row group, a chunk at a time. One thread at a time. */
@@ -26,7 +24,7 @@ public final class GroupRows implements RowSource {
     private int mostChunkBytes;
 
     /** Reads no more than the pages' headers. */
-    public GroupRows(FileChannel file, Footer footer, int number, Places places) {
+    public GroupRows(Spool file, Footer footer, int number, Places places) {
         Footer.Group group = footer.groups().get(number);
         names = places.names();
         columns = new ColumnPages[names.size()];
@@ -87,7 +85,7 @@ public final class GroupRows implements RowSource {
             row.finish();
         } catch (CsvFault fault) {
             throw fault.after(rowsInChunk);
-        } catch (UncheckedIOException disk) {
+        } catch (Spool.DiskException disk) {
             throw disk;
         } catch (IOException | RuntimeException | AssertionError _) {
             // The decoders meet bad bytes with exceptions of every kind.

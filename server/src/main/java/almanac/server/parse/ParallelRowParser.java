@@ -7,7 +7,6 @@ import almanac.engine.port.Body;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /** Parses on many cores. Any thread may call it, no call blocks, and futures complete on its own threads. */
@@ -18,13 +17,13 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     private final Spools spools;
 
     /**
-     * All uploads share {@code memoryBytes}. A Parquet file waits in the folder, and each of its row groups may take up to
+     * All uploads share {@code memoryBytes}. A Parquet file waits in a spool, and each of its row groups may take up to
      * {@code pageBytes} of the workspace.
      */
     public ParallelRowParser(
-            int threads, int comparingThreads, long memoryBytes, long pageBytes, Leases workspace, Path spoolFolder) {
+            int threads, int comparingThreads, long memoryBytes, long pageBytes, Leases workspace, Spools spools) {
         pages = new PageMemory(pageBytes, workspace);
-        spools = new Spools(spoolFolder);
+        this.spools = spools;
         lanes = new Lanes(threads, comparingThreads);
         memory = new TextMemory(memoryBytes, threads);
     }

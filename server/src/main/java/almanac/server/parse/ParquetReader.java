@@ -12,11 +12,7 @@ import almanac.server.csv.Places;
 import almanac.server.csv.Slice;
 import almanac.server.parquet.Footer;
 import almanac.server.parquet.GroupRows;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
+import almanac.server.parquet.Spool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -38,7 +34,7 @@ final class ParquetReader implements ThreadedSource.Reader {
     private final PageMemory pages;
     private final long quotaBytes;
     private final int mostColumns;
-    private @Nullable FileChannel file;
+    private @Nullable Spool file;
     private @Nullable Footer footer;
 
     ParquetReader(ThreadedSource source, Spools spools, PageMemory pages, long quotaBytes, int mostColumns) {
@@ -50,21 +46,28 @@ final class ParquetReader implements ThreadedSource.Reader {
     }
 
     @Override
-    public List<String> readHeader() throws IOException {
-        FileChannel spool = spools.create();
+    public List<String> readHeader() {
+        Spool spool = spools.create();
         file = spool;
-        FileStore disk = Files.getFileStore(spools.folder());
         while (!source.input.ended()) {
             Slice next = source.nextText();
-            if (spool.position() + next.length() - DIRECTORY_BYTES > quotaBytes) {
+            if (spool.size() + next.length() - DIRECTORY_BYTES > quotaBytes) {
                 throw ErrorCode.STORAGE_FULL
                         .because(
                                 "This Parquet file is larger than the tenant's whole quota of " + quotaBytes
                                         + " storage_bytes. Compress its pages, send it in parts, or ask the admin to raise the quota.")
                         .with("limit", Limit.STORAGE_BYTES.label());
             }
-            spools.append(spool, ByteBuffer.wrap(next.array(), next.from(), next.length()), disk);
+            spools.append(spool, next);
         }
+        try {
+            return readFooter(spool);
+        } catch (Spool.DiskException e) {
+            throw spools.failed(requireNonNull(e.getCause()));
+        }
+    }
+
+    private List<String> readFooter(Spool spool) {
         long bytes = Footer.memoryFor(spool);
         Runnable giveBack = pages.take(bytes, source::checkOpen);
         try {
@@ -100,6 +103,8 @@ final class ParquetReader implements ThreadedSource.Reader {
                     window.removeFirst().release();
                 }
             }
+        } catch (Spool.DiskException e) {
+            throw spools.failed(requireNonNull(e.getCause()));
         } finally {
             window.forEach(Group::release);
         }
@@ -107,12 +112,8 @@ final class ParquetReader implements ThreadedSource.Reader {
 
     @Override
     public void close() {
-        try {
-            if (file != null) {
-                file.close();
-            }
-        } catch (IOException _) {
-            // Nothing in it is needed any more.
+        if (file != null) {
+            file.close();
         }
     }
 

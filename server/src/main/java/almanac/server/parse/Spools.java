@@ -4,30 +4,61 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.server.csv.Slice;
+import almanac.server.parquet.Spool;
+import almanac.server.store.Disk;
+import java.io.File;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Scratch files for uploads that can only be read from their end. They have no name, so a crash leaves none behind. */
-record Spools(Path folder) {
+/**
+ * Scratch files for uploads that can only be read from their end. They have no name, so a crash leaves none behind.
+ *
+ * @param onFailure learns that the disk fails or is full, so that other builders get the uploads
+ */
+public record Spools(Path folder, Consumer<IOException> onFailure) {
+    private static final Logger LOG = LoggerFactory.getLogger(Spools.class);
     private static final long MAX_RESERVE_BYTES = 4L << 30;
 
-    FileChannel create() throws IOException {
-        return FileChannel.open(Files.createTempFile(folder, "upload", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
+    Spool create() {
+        try {
+            return new Spool(
+                    FileChannel.open(Files.createTempFile(folder, "upload", ".spool"), READ, WRITE, DELETE_ON_CLOSE));
+        } catch (IOException e) {
+            throw failed(e);
+        }
     }
 
     /** Leaves as much of the disk free as a store node that shares it does before it turns uploads away. */
-    void append(FileChannel file, ByteBuffer bytes, FileStore disk) throws IOException {
-        if (disk.getUsableSpace() - bytes.remaining() < Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 8)) {
-            throw ErrorCode.STORAGE_FULL.because(
-                    "A builder's disk has no room for this Parquet file. Send it as several smaller parts, or add space.");
+    void append(Spool spool, Slice bytes) {
+        File disk = folder.toFile();
+        long totalBytes = disk.getTotalSpace();
+        // A disk that can't be measured has a size of 0, and the write will say what is wrong with it.
+        if (totalBytes > 0 && disk.getUsableSpace() - bytes.length() < Math.min(MAX_RESERVE_BYTES, totalBytes / 8)) {
+            throw failed(new IOException("No space left beside the disk's reserve"));
         }
-        while (bytes.hasRemaining()) {
-            file.write(bytes);
+        try {
+            spool.append(bytes.array(), bytes.from(), bytes.length());
+        } catch (IOException e) {
+            throw failed(e);
         }
+    }
+
+    /** Notes a failure of the disk, and returns what to tell the upload that met it. */
+    AlmanacException failed(IOException cause) {
+        LOG.warn("A Parquet file can't be kept in {}: {}", folder, cause.toString());
+        onFailure.accept(cause);
+        return Disk.isFull(folder, cause)
+                ? ErrorCode.STORAGE_FULL.because(
+                        "A builder's disk has no room for this Parquet file. Try again, which goes to another builder"
+                                + " if there is one. Otherwise send it as several smaller parts, or add space.")
+                : ErrorCode.UNAVAILABLE.because("A builder's disk failed while it held this Parquet file. Try again.");
     }
 }

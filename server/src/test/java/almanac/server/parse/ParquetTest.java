@@ -2,6 +2,7 @@ package almanac.server.parse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static almanac.server.store.StoreCluster.await;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.port.FileFormat;
@@ -16,6 +17,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import almanac.engine.port.Body;
+import org.junit.jupiter.api.io.TempDir;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -152,6 +163,72 @@ class ParquetTest {
                 }
             }
             pages.skipNBytes(page.getCompressed_page_size());
+        }
+    }
+
+    @Test
+    void blockThatTheDiskLostIsItsFailureAndNeverRows(@TempDir Path folder) throws IOException {
+        byte[] whole = file("arrow-v2-plain.parquet");
+        List<IOException> failures = new CopyOnWriteArrayList<>();
+        int blocks = whole.length / 4096;
+        assertThat(blocks).isGreaterThan(2);
+        try (ParallelRowParser own = Uploads.parser(3, MEMORY_BYTES, new Spools(folder, failures::add))) {
+            for (int block = 0; block < blocks; block++) {
+                long lost = block * 4096L;
+                Body pieces = Uploads.body(whole, () -> 5000);
+                Body body = () -> pieces.next().thenApplyAsync(piece -> {
+                    if (piece.length == 0) {
+                        zero(folder, blocks * 4096L, lost);
+                    }
+                    return piece;
+                });
+
+                assertThat(Uploads.refusal(() -> Uploads.parse(own, body, PARQUET, 1))
+                                .code())
+                        .isEqualTo(ErrorCode.UNAVAILABLE);
+                assertThat(failures).hasSize(block + 1);
+                await("the spool to go", () -> spoolsIn(folder).isEmpty());
+            }
+        }
+    }
+
+    @Test
+    void folderThatCantBeWrittenIsTheDisksFailure(@TempDir Path folder) throws IOException {
+        byte[] whole = file("arrow-v2-plain.parquet");
+        List<IOException> failures = new CopyOnWriteArrayList<>();
+        try (ParallelRowParser own =
+                Uploads.parser(3, MEMORY_BYTES, new Spools(folder.resolve("gone"), failures::add))) {
+            assertThat(Uploads.refusal(() -> Uploads.parse(own, Uploads.body(whole, () -> 5000), PARQUET, 1))
+                            .code())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+        assertThat(failures).hasSize(1);
+    }
+
+    /** Once the folder's spool has that size, zeroes one of its blocks. */
+    private static void zero(Path folder, long size, long position) {
+        await("the spool", () -> spoolsIn(folder).stream().anyMatch(spool -> spool.toFile().length() >= size));
+        try (FileChannel spool = FileChannel.open(spoolsIn(folder).getFirst(), StandardOpenOption.WRITE)) {
+            spool.write(ByteBuffer.allocate(4096), position);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A spool has no name, but for its descriptor. */
+    private static List<Path> spoolsIn(Path folder) {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+            return descriptors
+                    .filter(descriptor -> {
+                        try {
+                            return Files.readSymbolicLink(descriptor).startsWith(folder.toRealPath());
+                        } catch (IOException _) {
+                            return false;
+                        }
+                    })
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -137,13 +137,11 @@ final class Uploads {
     }
 
     static ParallelRowParser parser(int threads, long memoryBytes) {
-        return new ParallelRowParser(
-                threads,
-                threads,
-                memoryBytes,
-                memoryBytes,
-                new Leases(memoryBytes),
-                Path.of(System.getProperty("java.io.tmpdir")));
+        return parser(threads, memoryBytes, new Spools(Path.of(System.getProperty("java.io.tmpdir")), _ -> {}));
+    }
+
+    static ParallelRowParser parser(int threads, long memoryBytes, Spools spools) {
+        return new ParallelRowParser(threads, threads, memoryBytes, memoryBytes, new Leases(memoryBytes), spools);
     }
 
     static Dialect dialect(FileFormat format, @Nullable String columns) {
