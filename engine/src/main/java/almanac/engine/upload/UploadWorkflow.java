@@ -144,9 +144,6 @@ final class UploadWorkflow {
                             fresh,
                             Repeats.of(node, parts, checkedTable().base().file().rowSet()),
                             endsWithLineBreak);
-            if (built.changes() != null) {
-                checkRoom(built.fileOver(checkedTable()).bytes());
-            }
             filesDone = files;
             return built;
         } catch (AlmanacException e) {
@@ -173,7 +170,7 @@ final class UploadWorkflow {
         return Replacement.of(schema, upload.renames(checkedTable()), whole(all, endsWithLineBreak));
     }
 
-    /** The merge that would leave too many differences stores the file whole. */
+    /** The merge that would leave too many differences, or more than the quota allows, stores the file whole. */
     private Replacement merged(Schema schema, RowSet rows, boolean endsWithLineBreak) {
         Table table = checkedTable();
         FileLayer previous = table.base().file();
@@ -187,13 +184,30 @@ final class UploadWorkflow {
         Replacement built = Replacement.ofDifference(
                         schema, run, changes, previous.rows() + changes.added() - changes.removed(), endsLines)
                 .from(merged, builder.erasedRowsLeft());
-        if (upload.options().dryRun() || run.bytes() <= workshop.roomOver(previous, node.sizes())) {
+        boolean fitsQuota = workshop.quotaAllows(upload.table(), previous, run);
+        if (upload.options().dryRun()) {
+            if (!fitsQuota) {
+                checkRoom(likelyWholeBytes(built.fileOver(table)));
+            }
+            return built;
+        }
+        if (fitsQuota && run.bytes() <= workshop.roomOver(previous, node.sizes())) {
             return built;
         }
         upload.check(checkedTable(), built);
         RowSet all = node.damage()
                 .explaining(upload.table(), () -> builder.allRows(built.fileOver(checkedTable()), writer()));
         return Replacement.of(schema, List.of(), whole(all, endsLines)).from(merged, builder.erasedRowsLeft());
+    }
+
+    /** A guess, by its rows, at what a file with differences would take if it were stored whole. */
+    private static long likelyWholeBytes(FileLayer file) {
+        long storedRows = file.keyed().rows()
+                + file.rowSet().rows()
+                + file.differences().stream()
+                        .mapToLong(run -> run.inserts().rows())
+                        .sum();
+        return (long) ((double) file.bytes() * file.rows() / Math.max(1, storedRows));
     }
 
     private FileLayer whole(RowSet rows, boolean endsWithLineBreak) {

@@ -2,11 +2,13 @@ package almanac.engine.upload;
 
 import almanac.engine.Node;
 import almanac.engine.Settings;
+import almanac.engine.TableName;
 import almanac.engine.admit.Budget;
 import almanac.engine.quota.Quotas;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
 import almanac.format.FileLayer;
+import almanac.format.Run;
 
 /**
  * What all of a builder's uploads share.
@@ -46,5 +48,16 @@ record Workshop(
     /** How many bytes of records a difference from this file may have. The upload that has more is stored whole. */
     long roomOver(FileLayer file, Settings.Sizes sizes) {
         return Math.min(DifferenceRoom.of(file, sizes).nextBytes(), differenceBytes);
+    }
+
+    /**
+     * Whether the quota has room for a difference beside the file, which goes on counting. If not, the upload is stored
+     * whole. A table takes only its share of what is left, so that uploads which run at once all find theirs at the commit.
+     */
+    boolean quotaAllows(TableName name, FileLayer file, Run difference) {
+        long usedBytes = Math.max(file.bytes(), quotas.usage(name.tenant()).bytes());
+        double share = (double) file.bytes() / Math.max(1, usedBytes);
+        return difference.bytes() <= share * Math.max(0, quotas.storageBytes(name) - usedBytes)
+                && file.bytes() + difference.bytes() <= quotas.roomFor(name);
     }
 }

@@ -5,6 +5,9 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.Caller;
+import almanac.engine.quota.Limit;
+import java.util.Set;
 import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
@@ -251,6 +254,51 @@ class DifferencesTest {
             assertThat(send(scene, false, rows).changes()).isNull();
             assertThat(layer(scene).files()).doesNotContainAnyElementsOf(lost);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,60", "false,60", "true,1000", "false,1000"})
+    void nightlyFileOfTheSameSizeKeepsWorkingAtTheQuota(boolean inParts, int count) {
+        Scene.nightly(scene -> {
+            List<String> rows = first(scene, count);
+            leaveAFiftieth(scene);
+            for (int night = 0; night < 4; night++) {
+                for (int row = night; row < count; row += 12) {
+                    rows.set(row, "k" + row + "," + "y".repeat(VALUE.length()));
+                }
+                send(scene, inParts, rows);
+                assertThat(scene.rows()).containsExactlyInAnyOrderElementsOf(rows);
+            }
+            scene.settle();
+        });
+    }
+
+    @Test
+    void mergeCanShrinkATableAtTheQuotaButNotGrowIt() {
+        Scene.nightly(scene -> {
+            first(scene, ROWS);
+            leaveAFiftieth(scene);
+            String[] more = Stream.concat(Stream.of("id,a"), IntStream.range(0, 100).mapToObj(row -> "n" + row + "," + VALUE))
+                    .toArray(String[]::new);
+            String[] fewer = Stream.concat(Stream.of("id,a,gone"), IntStream.range(0, 300).mapToObj(row -> "k" + row + ",,true"))
+                    .toArray(String[]::new);
+
+            for (String options : List.of("mode=merge&dry_run=true", "mode=merge")) {
+                assertRefused(ErrorCode.STORAGE_FULL, () -> scene.replace(options, more));
+                assertThat(scene.replace(options + "&delete_column=gone", fewer).rows()).isEqualTo(ROWS - 300);
+            }
+            assertThat(scene.rows()).hasSize(ROWS - 300);
+        });
+    }
+
+    private static void leaveAFiftieth(Scene scene) {
+        scene.call(engine -> {
+            long bytes = engine.quotas().usage(TABLE.tenant()).bytes();
+            Scene.makeTenant(engine, TABLE.tenant());
+            engine.limits().change(TABLE.tenant(), new Caller("", "limit"), Map.of(Limit.STORAGE_BYTES, bytes + bytes / 50), Set.of());
+            return true;
+        });
+        scene.outside.sleep(200);
     }
 
     private static List<String> first(Scene scene, int rows) {
