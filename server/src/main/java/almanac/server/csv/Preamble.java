@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells a header from the comments and titles above it. Faults count lines from the start of the file. */
 final class Preamble {
@@ -59,31 +60,57 @@ final class Preamble {
     }
 
     /** The header's place among the rows, which is past a title only if that is plain. */
-    static int findHeader(List<TopRow> rows, boolean separatorKnown) {
-        int wide = 0;
-        while (wide < rows.size() && rows.get(wide).filled() == 1) {
-            wide++;
-        }
-        if (wide == 0
-                || wide > TITLE_ROWS
-                || wide >= rows.size() - 1
-                || !startsTable(rows.subList(wide, rows.size()))) {
+    static int findHeader(List<TopRow> sample, boolean separatorKnown) {
+        int wide = (int) sample.stream().takeWhile(row -> row.filled() == 1).count();
+        if (wide == 0 || wide == sample.size()) {
             return 0;
         }
-        if (followsBlank(rows, wide) && (separatorKnown || isTitle(rows, wide))) {
-            return wide;
-        }
-        if (!followsBlank(rows, wide)
-                && rows.getFirst().cells().getFirst().text().isBlank()) {
+        if (!followsBlank(sample, wide)
+                && sample.getFirst().cells().getFirst().text().isBlank()) {
             // A header whose first column has no name, as data frames write it.
             return 0;
         }
-        TopRow candidate = rows.get(wide);
-        throw candidate.fault(
+        List<TopRow> rows = Stream.concat(
+                        sample.stream().limit(wide + 1),
+                        sample.stream().skip(wide + 1).filter(row -> !ReportLines.isFooter(row.text())))
+                .toList();
+        if (wide <= TITLE_ROWS && wide < sample.size() - 1 && startsTable(rows.subList(wide, rows.size()))) {
+            if (followsBlank(rows, wide) && (separatorKnown || isTitle(rows, wide))) {
+                return wide;
+            }
+            throw doubtfulTitle(rows, wide);
+        }
+        for (int at = wide; at < rows.size(); at++) {
+            boolean mayEndTitle = followsBlank(rows, at) || (at == wide && wide <= TITLE_ROWS && at + 1 < rows.size());
+            if (mayEndTitle && mayBeHeader(rows, at)) {
+                throw doubtfulTitle(rows, at);
+            }
+        }
+        return 0;
+    }
+
+    private static CsvFault doubtfulTitle(List<TopRow> rows, int header) {
+        TopRow candidate = rows.get(header);
+        return candidate.fault(
                 "this row has several cells, but line " + rows.getFirst().line()
                         + " has one. If that is a title, pass skip_lines=" + (candidate.line() - 1)
                         + ". If the file has a single column, quote its values or name a separator that they lack, such as"
                         + " delimiter=" + (candidate.separators().contains(",") ? "tab." : "comma."));
+    }
+
+    /** Whether the row has several cells that start with a name, and at least half of the rows below it have its separator. */
+    private static boolean mayBeHeader(List<TopRow> rows, int index) {
+        TopRow candidate = rows.get(index);
+        List<TopRow> below = rows.subList(index + 1, rows.size());
+        long alike = below.stream()
+                .filter(row -> row.separators().indexOf(candidate.separator()) >= 0)
+                .count();
+        return candidate.filled() > 1
+                && 2 * alike >= below.size()
+                && candidate.cells().stream()
+                        .filter(cell -> !cell.text().isBlank())
+                        .limit(1)
+                        .allMatch(cell -> new Cell(cell.text().strip(), false).looksLikeName());
     }
 
     /** A title as wide as the table gives itself away only by the blank row and the names below it. */
