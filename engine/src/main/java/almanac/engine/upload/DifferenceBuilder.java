@@ -47,7 +47,8 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
                 });
         Difference.Result result = (bytes <= node.sizes().keyedBytes() ? workshop.sorts() : workshop.largeSorts())
                 .with(() -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
-        return (repeats.isEmpty() && result.run().bytes() > room) || !workshop.quotaAllows(upload.table(), file, result.run())
+        return (repeats.isEmpty() && result.run().bytes() > room)
+                        || !workshop.quotaAllows(upload.table(), file, result.run())
                 ? null
                 : Replacement.ofDifference(schema, result.run(), result.changes(), result.rows(), endsWithLineBreak);
     }

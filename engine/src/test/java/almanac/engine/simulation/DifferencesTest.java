@@ -6,13 +6,12 @@ import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
-import almanac.engine.quota.Limit;
-import java.util.Set;
 import almanac.engine.ErrorCode;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
+import almanac.engine.quota.Limit;
 import almanac.engine.upload.LastFiles;
 import almanac.engine.upload.UploadResult;
 import almanac.format.FileChanges;
@@ -24,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -278,14 +278,17 @@ class DifferencesTest {
         Scene.nightly(scene -> {
             first(scene, ROWS);
             leaveAFiftieth(scene);
-            String[] more = Stream.concat(Stream.of("id,a"), IntStream.range(0, 100).mapToObj(row -> "n" + row + "," + VALUE))
+            String[] more = Stream.concat(
+                            Stream.of("id,a"), IntStream.range(0, 100).mapToObj(row -> "n" + row + "," + VALUE))
                     .toArray(String[]::new);
-            String[] fewer = Stream.concat(Stream.of("id,a,gone"), IntStream.range(0, 300).mapToObj(row -> "k" + row + ",,true"))
+            String[] fewer = Stream.concat(
+                            Stream.of("id,a,gone"), IntStream.range(0, 300).mapToObj(row -> "k" + row + ",,true"))
                     .toArray(String[]::new);
 
             for (String options : List.of("mode=merge&dry_run=true", "mode=merge")) {
                 assertRefused(ErrorCode.STORAGE_FULL, () -> scene.replace(options, more));
-                assertThat(scene.replace(options + "&delete_column=gone", fewer).rows()).isEqualTo(ROWS - 300);
+                assertThat(scene.replace(options + "&delete_column=gone", fewer).rows())
+                        .isEqualTo(ROWS - 300);
             }
             assertThat(scene.rows()).hasSize(ROWS - 300);
         });
@@ -295,7 +298,12 @@ class DifferencesTest {
         scene.call(engine -> {
             long bytes = engine.quotas().usage(TABLE.tenant()).bytes();
             Scene.makeTenant(engine, TABLE.tenant());
-            engine.limits().change(TABLE.tenant(), new Caller("", "limit"), Map.of(Limit.STORAGE_BYTES, bytes + bytes / 50), Set.of());
+            engine.limits()
+                    .change(
+                            TABLE.tenant(),
+                            new Caller("", "limit"),
+                            Map.of(Limit.STORAGE_BYTES, bytes + bytes / 50),
+                            Set.of());
             return true;
         });
         scene.outside.sleep(200);

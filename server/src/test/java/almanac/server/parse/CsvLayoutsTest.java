@@ -326,12 +326,18 @@ class CsvLayoutsTest {
     @Test
     void tableBelowATitleIsNeverReadAsOneColumn() {
         Map<String, Integer> linesAboveHeader = Map.of(
-                "Price list\n\nsku;price\na;1\nEnd of report\n", 2,
-                "Price list\nsku;price\na;1\nb;2\nEnd of report\n", 1,
-                "Price list\n\nsku;price\n", 2,
-                "Price list\n\n sku | price\n-----+------\n a   | 1\n", 2,
-                "Price list\nNorth|South\n\nsku;price\na;1\n", 3,
-                "Price list\n".repeat(11) + "\nsku;price\na;1\n", 12);
+                "Price list\n\nsku;price\na;1\nEnd of report\n",
+                2,
+                "Price list\nsku;price\na;1\nb;2\nEnd of report\n",
+                1,
+                "Price list\n\nsku;price\n",
+                2,
+                "Price list\n\n sku | price\n-----+------\n a   | 1\n",
+                2,
+                "Price list\nNorth|South\n\nsku;price\na;1\n",
+                3,
+                "Price list\n".repeat(11) + "\nsku;price\na;1\n",
+                12);
         linesAboveHeader.forEach((file, lines) -> assertThat(refusal(() -> read(file.getBytes(UTF_8), "", 9)))
                 .hasMessageContaining("skip_lines=" + lines + "."));
         assertReads("name\na\n\nb;c\nd\ne\n", "", "name/a/b;c/d/e");

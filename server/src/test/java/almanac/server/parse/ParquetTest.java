@@ -1,10 +1,11 @@
 package almanac.server.parse;
 
+import static almanac.server.store.StoreCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static almanac.server.store.StoreCluster.await;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.port.Body;
 import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
 import almanac.format.Cells;
@@ -16,26 +17,25 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
-import almanac.engine.port.Body;
-import org.junit.jupiter.api.io.TempDir;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -207,7 +207,9 @@ class ParquetTest {
 
     /** Once the folder's spool has that size, zeroes one of its blocks. */
     private static void zero(Path folder, long size, long position) {
-        await("the spool", () -> spoolsIn(folder).stream().anyMatch(spool -> spool.toFile().length() >= size));
+        await(
+                "the spool",
+                () -> spoolsIn(folder).stream().anyMatch(spool -> spool.toFile().length() >= size));
         try (FileChannel spool = FileChannel.open(spoolsIn(folder).getFirst(), StandardOpenOption.WRITE)) {
             spool.write(ByteBuffer.allocate(4096), position);
         } catch (IOException e) {
