@@ -75,7 +75,7 @@ public final class Spool implements AutoCloseable {
             for (int block = 0; block < count; block++) {
                 int skipped = (int) (at % CONTENT_BYTES);
                 int length = Math.min(CONTENT_BYTES - skipped, target.remaining());
-                target.put(step.array(), block * BLOCK_BYTES + skipped, length);
+                target.put(step.slice(block * BLOCK_BYTES + skipped, length));
                 at += length;
             }
         }
