@@ -44,8 +44,11 @@ public final class ObjectNames {
      * @param least its number is at least this
      */
     public static String nextForm(String segment, long least) {
-        String first = segment(owner(segment));
-        return first + FORM + Ids.text(Math.max(least, segment.equals(first) ? 1 : sequence(segment) + 1));
+        return segment(owner(segment)) + FORM + Ids.text(Math.max(least, isFirstForm(segment) ? 1 : sequence(segment) + 1));
+    }
+
+    public static boolean isFirstForm(String segment) {
+        return segment.equals(segment(owner(segment)));
     }
 
     /** Whether it is a later form as version 1 named it, under the segment's first name. */

@@ -96,6 +96,19 @@ public final class PackShares {
         return isZero(bytes, 0, gapEnd) || isAt(segment, position, bytes, 0, gapEnd);
     }
 
+    /** Whether a segment has a pack at every position up to a length, so that no other form of it can have more there. */
+    public static boolean hasNoGap(byte[] segment, long length) {
+        return length
+                == of(segment).stream()
+                        .mapToLong(share -> Math.max(0, Math.min(length, share.end() + TRAILER_BYTES) - share.start()))
+                        .sum();
+    }
+
+    /** Whether a segment has the pack of that place. A place is given out once, and erasing leaves the trailers. */
+    public static boolean hasPack(byte[] segment, int position, long length) {
+        return position + length <= segment.length && !isZero(segment, position, (int) (position + length));
+    }
+
     private static boolean isAt(byte[] segment, int position, byte[] bytes, int from, int to) {
         return Arrays.equals(segment, position + from, position + to, bytes, from, to);
     }

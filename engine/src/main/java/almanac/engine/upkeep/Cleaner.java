@@ -151,7 +151,7 @@ public final class Cleaner {
             LongPredicate needed =
                     owner -> open.contains(owner) || live.owners().contains(owner);
             boolean runsAreGone = troubles.attempt(
-                    "delete purged runs", () -> Listings.delete(node, eraser.purgedAmong(runs, erasures, needed)));
+                    "delete purged runs", () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
             troubles.attempt(
                     "erase",
                     () -> erase(
@@ -184,7 +184,7 @@ public final class Cleaner {
             Horizon horizon,
             boolean othersAreGone) {
         long oldestUnfolded = folder.due(packs).stream().reduce(Long.MAX_VALUE, Math::min);
-        eraser.dropSuperseded(segments);
+        eraser.dropSuperseded(erasures, segments);
         boolean packsAreGone = eraser.eraseLeftOut(erasures, folder.leftOut(packs));
         eraser.eraseShares(
                 erasures,

@@ -1,5 +1,6 @@
 package almanac.engine.upkeep;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.admit.Workspace;
@@ -12,6 +13,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.Scheduler;
+import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -59,11 +62,18 @@ final class Eraser {
         this.catalog = catalog;
     }
 
-    /** Of the listed runs, those that purges have made garbage. A table or a pin may still name the {@code needed} owners. */
-    List<Listed> purgedAmong(Map<Long, List<Listed>> runs, List<Versioned<Erasure>> erasures, LongPredicate needed) {
+    /**
+     * Of the listed runs, deletes those that purges have made garbage. A table or a pin may still name the {@code needed}
+     * owners. It fails, after the others have gone, if damage hides whose some runs are.
+     */
+    void deletePurged(
+            Map<Long, List<Listed>> runs,
+            List<Versioned<Erasure>> erasures,
+            LongPredicate needed,
+            Consumer<List<Listed>> delete) {
         labels.keySet().retainAll(erasures.isEmpty() ? Set.of() : runs.keySet());
         if (erasures.isEmpty()) {
-            return List.of();
+            return;
         }
         Map<String, Erasure> byTable = new HashMap<>();
         Set<Long> former = new HashSet<>();
@@ -74,20 +84,34 @@ final class Eraser {
         List<Long> owners =
                 runs.keySet().stream().filter(owner -> !needed.test(owner)).toList();
         List<Listed> purged = new ArrayList<>();
+        List<AlmanacException> losses = new ArrayList<>();
         Tasks.forEach(scheduler, owners.size(), LABELS_AT_ONCE, index -> {
             long owner = owners.get(index);
             List<Listed> objects = runs.getOrDefault(owner, List.of());
-            Label label = labelOf(owner, objects);
-            Erasure erasure = label == null ? null : byTable.get(label.table().toString());
-            if (former.contains(owner)
-                    || (label != null
-                            && erasure != null
-                            && label.revision() <= erasure.revision()
-                            && owner != erasure.spared())) {
-                purged.addAll(objects);
+            try {
+                if (former.contains(owner) || isPurged(owner, labelOf(owner, objects), byTable)) {
+                    purged.addAll(objects);
+                }
+            } catch (AlmanacException e) {
+                requireLoss(e);
+                // A label alone holds no rows.
+                if (objects.size() > 1) {
+                    losses.add(e);
+                }
             }
         });
-        return purged;
+        delete.accept(purged);
+        if (!losses.isEmpty()) {
+            throw losses.getFirst();
+        }
+    }
+
+    private static boolean isPurged(long owner, @Nullable Label label, Map<String, Erasure> byTable) {
+        if (label == null) {
+            return false;
+        }
+        Erasure erasure = byTable.get(label.table().toString());
+        return erasure != null && label.revision() <= erasure.revision() && owner != erasure.spared();
     }
 
     /**
@@ -120,7 +144,7 @@ final class Eraser {
             isMidway |= scheduler.monotonicMillis() >= untilMillis;
             if (!isMidway) {
                 scheduler.troubles().attempt("erase purged rows", ObjectNames.segment(claim), () -> {
-                    if (erase(claim, choice, leastForm)) {
+                    if (erase(claim, erasures, choice, leastForm)) {
                         passed.add(claim);
                     }
                 });
@@ -147,26 +171,35 @@ final class Eraser {
      */
     boolean eraseLeftOut(List<Versioned<Erasure>> erasures, List<Listed> packs) {
         PackShares.Choice choice = sharesOf(erasures);
-        boolean areGone = true;
-        for (Listed pack : packs) {
-            byte[] stored = erasures.isEmpty() ? null : read(pack);
-            byte[] bytes = stored == null ? new byte[0] : stored.clone();
-            if (PackShares.erase(bytes, choice)) {
-                int position = Folder.position(pack);
-                byte[] saved = saveAgain(
-                        ObjectNames.owner(pack.name()), 0, segment -> PackShares.filled(segment, position, bytes));
-                if (saved != null && PackShares.holds(saved, position, bytes)) {
-                    scheduler.await(store.delete(List.of(pack.name())));
-                } else {
-                    areGone = false;
+        List<Listed> left = new ArrayList<>(erasures.isEmpty() ? List.of() : packs);
+        for (Listed pack : List.copyOf(left)) {
+            scheduler.troubles().attempt("erase purged rows", pack.name(), () -> {
+                if (eraseLeftOut(pack, erasures, choice)) {
+                    left.remove(pack);
                 }
-            }
+            });
         }
-        return areGone;
+        return left.isEmpty();
+    }
+
+    private boolean eraseLeftOut(Listed pack, List<Versioned<Erasure>> erasures, PackShares.Choice choice) {
+        byte[] stored = read(pack);
+        byte[] bytes = stored == null ? new byte[0] : stored.clone();
+        if (!PackShares.erase(bytes, choice)) {
+            return true;
+        }
+        int position = Folder.position(pack);
+        byte[] saved = saveAgain(
+                ObjectNames.owner(pack.name()), erasures, 0, segment -> PackShares.filled(segment, position, bytes));
+        if (saved == null || !PackShares.holds(saved, position, bytes)) {
+            return false;
+        }
+        scheduler.await(store.delete(List.of(pack.name())));
+        return true;
     }
 
     /** Deletes the earlier forms of segments, as when a store node has brought one back, and moves nested ones. */
-    void dropSuperseded(Map<Long, List<Listed>> segments) {
+    void dropSuperseded(List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments) {
         segments.forEach((claim, forms) -> {
             if (forms.size() > 1 || ObjectNames.isNestedForm(forms.getLast().name())) {
                 scheduler
@@ -174,7 +207,7 @@ final class Eraser {
                         .attempt(
                                 "erase purged rows",
                                 ObjectNames.segment(claim),
-                                () -> erase(claim, (_, _) -> false, 0));
+                                () -> erase(claim, erasures, (_, _) -> false, 0));
             }
         });
     }
@@ -194,21 +227,18 @@ final class Eraser {
     }
 
     /** Returns whether the segment is left in one form, without these shares. Another cleaner may get in the way. */
-    private boolean erase(long claim, PackShares.Choice choice, long leastForm) {
-        byte[] saved = saveAgain(claim, leastForm, segment -> {
-            byte[] erased = segment.clone();
-            PackShares.erase(erased, choice);
-            return erased;
-        });
+    private boolean erase(long claim, List<Versioned<Erasure>> erasures, PackShares.Choice choice, long leastForm) {
+        byte[] saved = saveAgain(claim, erasures, leastForm, segment -> without(choice, segment));
         return saved != null && !scheduler.await(scheduler.compute(() -> PackShares.has(saved, choice)));
     }
 
     /**
      * Saves a segment's next form, unless that would be the same, and deletes the earlier ones.
      *
-     * @return its latest form, which is empty if it has none, or null if that can't be read back
+     * @param erasures all that are recorded
+     * @return its latest form, which is empty if it has none, or null if that can't be read
      */
-    private byte @Nullable [] saveAgain(long claim, long leastForm, UnaryOperator<byte[]> change) {
+    private byte @Nullable [] saveAgain(long claim, List<Versioned<Erasure>> erasures, long leastForm, UnaryOperator<byte[]> change) {
         List<Listed> forms =
                 Listings.byOwner(scheduler, store, ObjectNames.segment(claim)).getOrDefault(claim, List.of());
         long bytes = forms.stream().mapToLong(Listed::length).max().orElse(0);
@@ -216,27 +246,40 @@ final class Eraser {
                 .with(
                         Folder.OWNER,
                         Folder.COPIES * bytes,
-                        () -> Optional.ofNullable(saveAgain(forms, leastForm, change)))
+                        () -> Optional.ofNullable(saveAgain(forms, erasures, leastForm, change)))
                 .orElse(null);
     }
 
-    private byte @Nullable [] saveAgain(List<Listed> forms, long leastForm, UnaryOperator<byte[]> change) {
+    private byte @Nullable [] saveAgain(
+            List<Listed> forms, List<Versioned<Erasure>> erasures, long leastForm, UnaryOperator<byte[]> change) {
         List<Listed> older = new ArrayList<>(forms);
         byte[] content = null;
-        while (content == null && !older.isEmpty()) {
-            content = read(older.getLast());
-            if (content == null) {
-                older.removeLast();
+        AlmanacException loss = null;
+        for (Listed form : forms.reversed()) {
+            try {
+                content = read(form);
+                if (content != null) {
+                    break;
+                }
+                older.remove(form);
+            } catch (AlmanacException e) {
+                loss = requireLoss(e);
             }
         }
         if (content == null) {
-            return new byte[0];
+            if (loss != null) {
+                throw loss;
+            }
+            return forms.isEmpty() ? new byte[0] : null;
         }
         byte[] latest = content;
-        byte[] changed = scheduler.await(scheduler.compute(() -> change.apply(latest)));
+        // More may have been erased in a later form that is damaged.
+        boolean isStale = loss != null;
+        byte[] changed = scheduler.await(
+                scheduler.compute(() -> change.apply(isStale ? without(sharesOf(erasures), latest) : latest)));
         String name = older.getLast().name();
         boolean isSame = scheduler.await(scheduler.compute(() -> Arrays.equals(changed, latest)));
-        if (!isSame || ObjectNames.isNestedForm(name)) {
+        if (isStale || !isSame || ObjectNames.isNestedForm(name)) {
             name = ObjectNames.nextForm(name, leastForm);
         } else {
             older.removeLast();
@@ -252,12 +295,43 @@ final class Eraser {
             return null;
         }
         for (Listed form : older) {
-            byte[] bytes = read(form);
-            if (bytes != null && scheduler.await(scheduler.compute(() -> PackShares.holds(saved, 0, bytes)))) {
+            if (isSuperseded(form, saved)) {
                 scheduler.await(store.delete(List.of(form.name())));
             }
         }
         return saved;
+    }
+
+    /**
+     * A damaged form can't be compared. But forms differ only in what is erased and in the gaps that are filled, and the first
+     * has none filled. It fails if a damaged form may have more, since that may also have rows to erase.
+     */
+    private boolean isSuperseded(Listed form, byte[] saved) {
+        try {
+            byte[] bytes = read(form);
+            return bytes != null && scheduler.await(scheduler.compute(() -> PackShares.holds(saved, 0, bytes)));
+        } catch (AlmanacException e) {
+            requireLoss(e);
+            if (ObjectNames.isFirstForm(form.name())
+                    ? form.length() <= saved.length
+                    : scheduler.await(scheduler.compute(() -> PackShares.hasNoGap(saved, form.length())))) {
+                return true;
+            }
+            throw e;
+        }
+    }
+
+    private static AlmanacException requireLoss(AlmanacException failure) {
+        if (!Damage.isLoss(failure)) {
+            throw failure;
+        }
+        return failure;
+    }
+
+    private static byte[] without(PackShares.Choice choice, byte[] segment) {
+        byte[] erased = segment.clone();
+        PackShares.erase(erased, choice);
+        return erased;
     }
 
     private static PackShares.Choice sharesOf(List<Versioned<Erasure>> erasures) {

@@ -9,6 +9,7 @@ import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
 import almanac.engine.task.Tasks;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. A pack is deleted only
  * once its bytes have been read back from the saved segment. Any other pack that can be read stays, and is swept with the segment,
- * unless the {@link Eraser} needs it gone.
+ * unless the {@link Eraser} needs it gone. One that comes back damaged goes once the segment is seen to have it.
  */
 final class Folder {
     /** In the workspace, of steps that hold a segment as it was and as it is saved. */
@@ -59,35 +60,64 @@ final class Folder {
     void fold(long claim) {
         List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
         long bytes = listed.stream().mapToLong(Listed::length).sum();
-        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, readPacks(claim, listed)));
+        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed));
     }
 
-    private void fold(long claim, Map<Listed, byte[]> packs) {
-        if (packs.isEmpty()) {
+    private void fold(long claim, List<Listed> listed) {
+        Map<Listed, AlmanacException> damaged = new LinkedHashMap<>();
+        Map<Listed, byte[]> packs = readPacks(listed, damaged);
+        if (packs.isEmpty() && damaged.isEmpty()) {
             return;
         }
         // Looked for after the packs: if another cleaner has deleted some of those, its segment is there by now.
         Listed existing = segmentOf(claim);
-        // A listed segment may be on one replica only, so it is saved again before the packs go.
-        String name = existing != null ? existing.name() : ObjectNames.segment(claim);
-        node.await(node.store().put(name, existing != null ? read(existing) : join(packs), ObjectStore.Lane.BULK));
+        if (existing != null) {
+            saveAgain(existing, packs);
+        } else if (damaged.isEmpty()) {
+            save(ObjectNames.segment(claim), join(packs));
+        } else {
+            throw damaged.values().iterator().next();
+        }
         // Where the name was taken, the other content may have stayed.
-        Listed listed = segmentOf(claim);
-        if (listed == null) {
+        Listed segment = segmentOf(claim);
+        if (segment == null) {
             return;
         }
-        byte[] saved = read(listed);
-        packs.entrySet().removeIf(pack -> {
-            boolean lacking = !PackShares.holds(saved, position(pack.getKey()), pack.getValue());
-            if (lacking) {
-                leftOut.add(pack.getKey());
-            }
-            return lacking;
-        });
-        Listings.delete(node, List.copyOf(packs.keySet()));
+        byte[] saved = read(segment);
+        List<Listed> held = new ArrayList<>();
+        packs.forEach((pack, bytes) -> (PackShares.holds(saved, position(pack), bytes) ? held : leftOut).add(pack));
+        damaged.keySet().stream()
+                .filter(pack -> PackShares.hasPack(saved, position(pack), pack.length()))
+                .forEach(held::add);
+        Listings.delete(node, held);
+        held.forEach(damaged::remove);
+        if (!damaged.isEmpty()) {
+            throw damaged.values().iterator().next();
+        }
     }
 
-    private Map<Listed, byte[]> readPacks(long claim, List<Listed> listed) {
+    /** A listed segment may be on one replica only, and that may be damaged. */
+    private void saveAgain(Listed segment, Map<Listed, byte[]> packs) {
+        try {
+            save(segment.name(), read(segment));
+        } catch (AlmanacException e) {
+            // The packs would bring back what is erased in a later form.
+            if (!Damage.isLoss(e) || packs.isEmpty() || !ObjectNames.isFirstForm(segment.name())) {
+                throw e;
+            }
+            byte[] joined = join(packs);
+            if (!PackShares.hasNoGap(joined, segment.length())) {
+                throw e;
+            }
+            save(ObjectNames.nextForm(segment.name(), 0), joined);
+        }
+    }
+
+    private void save(String name, byte[] segment) {
+        node.await(node.store().put(name, segment, ObjectStore.Lane.BULK));
+    }
+
+    private Map<Listed, byte[]> readPacks(List<Listed> listed, Map<Listed, AlmanacException> damaged) {
         Map<Listed, byte[]> packs = new LinkedHashMap<>();
         Tasks.forEach(node.scheduler(), listed.size(), READS_AT_ONCE, index -> {
             try {
@@ -95,11 +125,10 @@ final class Folder {
             } catch (MissingObjectException _) {
                 // Either its put failed and no snapshot names it, or another cleaner has finished the job.
             } catch (AlmanacException e) {
-                if (!Damage.isLoss(e) || segmentOf(claim) == null) {
+                if (!Damage.isLoss(e)) {
                     throw e;
                 }
-                // It was folded, and came back damaged. Nothing can mend it, and it would hold up the fold for good.
-                Listings.delete(node, List.of(listed.get(index)));
+                damaged.put(listed.get(index), e);
             }
         });
         return packs;

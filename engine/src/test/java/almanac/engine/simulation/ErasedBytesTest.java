@@ -20,7 +20,10 @@ import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import almanac.format.Cells;
 import almanac.format.PurgedNotes;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -174,6 +177,123 @@ class ErasedBytesTest {
         });
     }
 
+    /** A store node was away during a purge, and brings back the segment as it was, or one of its packs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatComesBackDamagedHidesNoLaterForm(boolean isPack) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.send(scene.upload(OTHER, "", "id,a", "k,secret"));
+            scene.put("kept", "a=1");
+            List<String> packs = scene.cluster.objects.names(ObjectNames.PACKS);
+            Map<String, byte[]> back = contentsOf(scene, packs);
+            awaitSegment(scene);
+            if (!isPack) {
+                back = contentsOf(scene, scene.cluster.objects.names(ObjectNames.SEGMENTS));
+            }
+            scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
+            purgeOther(scene, "purge");
+            back.keySet().removeIf(scene.cluster.objects::isSaved);
+            assertThat(back).isNotEmpty();
+
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list " + ObjectNames.PACKS));
+            back.forEach((name, content) -> bringBackDamaged(scene, name, content));
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
+
+            cleaning.stop();
+            purgeOther(scene, "again");
+            assertThat(scene.cluster.objects.names("")).doesNotContainAnyElementsOf(back.keySet());
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    @Test
+    void damagedLatestFormIsMadeAgainFromAnEarlierOneWithoutWhatWasErased() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.send(scene.upload(OTHER, "", "id,a", "k,1"));
+            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k", "a=secret"));
+            scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
+            scene.put("kept", "a=1");
+            awaitSegment(scene);
+            String first = holding(scene, "secret").getFirst();
+            byte[] unerased = scene.cluster.objects.saved(first);
+            purgeOther(scene, "purge");
+            String latest = scene.cluster.objects.names(first).getFirst();
+
+            scene.cluster.objects.rot(latest);
+            scene.cluster.objects.overwrite(first, unerased);
+            scene.cluster.within(MINUTES, "the damaged form is gone", () -> !scene.cluster.objects.isSaved(latest));
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
+        });
+    }
+
+    /** Two cleaners at once can leave a form with a pack that a later form lacks. */
+    @Test
+    void damagedFormStaysIfItMayHaveMoreThanTheSoundOne() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.put("kept", "a=1");
+            String first = awaitSegment(scene);
+            byte[] whole = scene.cluster.objects.saved(first);
+            String fuller = ObjectNames.nextForm(first, 1);
+            byte[] twice = Arrays.copyOf(whole, 2 * whole.length);
+            System.arraycopy(whole, 0, twice, whole.length, whole.length);
+            byte[] withGap = twice.clone();
+            Arrays.fill(withGap, whole.length, twice.length, (byte) 0);
+
+            bringBackDamaged(scene, fuller, twice);
+            scene.cluster.objects.overwrite(ObjectNames.nextForm(first, 2), withGap);
+            scene.outside.sleep(MINUTES);
+
+            assertThat(scene.cluster.objects.names(first)).contains(fuller).doesNotContain(first);
+        });
+    }
+
+    /** The put of a fold failed, and its one replica went bad. */
+    @Test
+    void packsAreFoldedThoughTheirSegmentIsThereAndDamaged() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            Network.Hold deletion = scene.network.holdRequests(Scene.starting("delete " + ObjectNames.PACKS));
+            scene.replace("", file(2, "1"));
+            scene.put("kept", "a=1");
+            scene.cluster.within(MINUTES, "a segment is saved", () -> deletion.count() > 0);
+            String first = scene.cluster.objects.names(ObjectNames.SEGMENTS).getFirst();
+
+            scene.cluster.objects.rot(first);
+            restartAll(scene);
+            deletion.stop();
+            scene.cluster.within(MINUTES, "the damaged form is gone", () -> !scene.cluster.objects.isSaved(first));
+            awaitSegment(scene);
+
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
+        });
+    }
+
+    @Test
+    void labelThatComesBackDamagedHoldsUpNoErasure() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            scene.delete("k");
+            bringBackDamaged(scene, Label.nameOf(1), Cbor.encode(new Label(TABLE, 1)));
+
+            purge(scene, "purge");
+            awaitDone(scene);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
     /** A pack of this table's and another's edits was missed when its claim was folded, as if its put had come late. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -318,6 +438,22 @@ class ErasedBytesTest {
                 .toList();
     }
 
+    private static Map<String, byte[]> contentsOf(Scene scene, List<String> names) {
+        Map<String, byte[]> contents = new TreeMap<>();
+        names.forEach(name -> contents.put(name, scene.cluster.objects.saved(name)));
+        return contents;
+    }
+
+    private static void bringBackDamaged(Scene scene, String name, byte[] content) {
+        scene.cluster.objects.condemn(name);
+        scene.cluster.objects.overwrite(name, content);
+    }
+
+    private static void purgeOther(Scene scene, String key) {
+        scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", key)));
+        awaitDone(scene, OTHER);
+    }
+
     private static String awaitSegment(Scene scene) {
         scene.cluster.within(
                 MINUTES,
@@ -332,12 +468,16 @@ class ErasedBytesTest {
     }
 
     private static void awaitDone(Scene scene) {
+        awaitDone(scene, TABLE);
+    }
+
+    private static void awaitDone(Scene scene, TableName table) {
         scene.cluster.within(
                 MINUTES,
                 "the erasure is done",
                 () -> scene.cluster
                         .pointers
-                        .get(Erasure.FAMILY, TABLE.toString())
+                        .get(Erasure.FAMILY, table.toString())
                         .isDone());
     }
 

@@ -33,6 +33,7 @@ final class FakeObjects {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private final Set<String> frail = new HashSet<>();
     private final Set<String> rotten = new HashSet<>();
+    private final Set<String> condemned = new HashSet<>();
     private final List<Runnable> deletionWatchers = new ArrayList<>();
 
     FakeObjects(World world, Network network) {
@@ -104,6 +105,12 @@ final class FakeObjects {
     void rot(String name) {
         world.hasDamage = true;
         rotten.add(name);
+    }
+
+    /** Fails every read of an object, as a store node does once it has found damage in it. */
+    void condemn(String name) {
+        world.hasDamage = true;
+        condemned.add(name);
     }
 
     /** While set, every read is answered as if all copies were corrupt, as after long read errors. */
@@ -211,6 +218,7 @@ final class FakeObjects {
             throw new MissingObjectException(name);
         }
         if (isUnreadable
+                || condemned.contains(name)
                 || (rotten.contains(name) && offset <= content.length / 2 && content.length / 2 < offset + length)) {
             throw Network.unavailable("a sound replica").with(ObjectStore.ALL_CORRUPT, true);
         }
