@@ -77,6 +77,7 @@ public final class NodeIdentity implements AutoCloseable {
         this.inquest = inquest;
         this.member = member;
         this.map = new VettedMap(pointers, !self.onlyServes(), witness, inquest.marks(), inquest.store(), this::admit);
+        network.expectMark(() -> map.followed() != null);
     }
 
     public void start(Node node, @Nullable StoreService store) {

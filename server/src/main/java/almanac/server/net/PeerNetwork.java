@@ -27,6 +27,7 @@ import java.net.UnknownHostException;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class PeerNetwork {
     private static final String FIRST_SECRET_HEADER = "almanac-node-secret";
 
     private static final String ERA_HEADER = "almanac-era";
+    private static final String MARKED_HEADER = "almanac-store-was-marked";
 
     /** The first is sent, and all are accepted. */
     private volatile List<String> secrets;
@@ -45,6 +47,7 @@ public final class PeerNetwork {
     private final @Nullable Tls tls;
     private final OtherReleases otherReleases = new OtherReleases();
     private volatile Supplier<@Nullable Long> era = () -> null;
+    private volatile BooleanSupplier storeWasMarked = () -> false;
     private final BulkLinks bulkLinks = new BulkLinks();
     private final Addresses addresses;
     private final Set<String> otherHosts;
@@ -148,6 +151,9 @@ public final class PeerNetwork {
                 .setURI(uri)
                 .putHeader(SECRET_HEADER, secrets.getFirst())
                 .putHeader(Versions.HEADER, Versions.OWN);
+        if (storeWasMarked.getAsBoolean()) {
+            options.putHeader(MARKED_HEADER, "1");
+        }
         Long own = era.get();
         return own == null ? options : options.putHeader(ERA_HEADER, own.toString());
     }
@@ -168,6 +174,15 @@ public final class PeerNetwork {
     /** From now on, each request names the era of the cluster's history that this node is in, if it knows one. */
     public void speakFor(Supplier<@Nullable Long> eraId) {
         era = eraId;
+    }
+
+    /** From now on, each request says whether this process has seen the store hold the cluster's mark. */
+    public void expectMark(BooleanSupplier wasSeen) {
+        storeWasMarked = wasSeen;
+    }
+
+    public static boolean expectsMark(HttpServerRequest request) {
+        return request.headers().contains(MARKED_HEADER);
     }
 
     public @Nullable Long era() {

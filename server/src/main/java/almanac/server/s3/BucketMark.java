@@ -63,8 +63,8 @@ final class BucketMark implements StoreMarks {
     }
 
     /**
-     * A server that comes back without its volume takes any put, so a put counts only if the mark is beside it. A caller
-     * that never had the mark, such as a recovery, isn't held to that.
+     * A server that comes back without its volume takes any put and lacks every object, so a change, a listing or a miss
+     * counts only if the mark is beside it. A caller that never had the mark, such as a recovery, isn't held to that.
      */
     void requireStillThere(S3Client client, Consumer<AwsRequestOverrideConfiguration.Builder> limit) {
         try {

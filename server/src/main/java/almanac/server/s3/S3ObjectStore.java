@@ -171,6 +171,8 @@ public final class S3ObjectStore implements ClosableObjectStore {
                 .encodingType(EncodingType.URL)
                 .build();
         return call(Lane.BULK, prefix, client -> {
+            // Before and after, since the bucket may go or come back meanwhile.
+            mark.requireStillThere(client, limit(Lane.BULK));
             List<Listed> listed = new ArrayList<>();
             for (S3Object object : client.listObjectsV2Paginator(request).contents()) {
                 String name = object.key().substring(root.length());
@@ -181,6 +183,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
                     break;
                 }
             }
+            mark.requireStillThere(client, limit(Lane.BULK));
             return listed;
         });
     }
@@ -190,6 +193,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
         names.forEach(ObjectRules::checkName);
         return run(Lane.BULK, "", client -> {
             delete(client, names);
+            mark.requireStillThere(client, limit(Lane.BULK));
             if (names.stream().anyMatch(ObjectNames::isNestedForm) || mayHideSegments) {
                 mayHideSegments = true;
                 deleteHiddenSegments(client);
@@ -349,7 +353,14 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private <T> CompletableFuture<T> call(Lane lane, String name, Function<S3Client, T> work) {
         Connections connections = connections(lane);
         reach.asked();
-        CompletableFuture<T> call = Threads.submit(connections.threads, () -> work.apply(connections.client));
+        CompletableFuture<T> call = Threads.submit(connections.threads, () -> {
+            try {
+                return work.apply(connections.client);
+            } catch (NoSuchKeyException | MissingObjectException e) {
+                mark.requireStillThere(connections.client, limit(lane));
+                throw e;
+            }
+        });
         if (lane == Lane.PROMPT) {
             call.orTimeout(connections.patience.toMillis(), MILLISECONDS);
         }

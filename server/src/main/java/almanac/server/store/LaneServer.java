@@ -120,7 +120,7 @@ final class LaneServer implements AutoCloseable {
         } else {
             // Freeing and copying files is slow, and mustn't hold up reads.
             ExecutorService pool = List.of(Wire.DELETE, Wire.VERIFY, Wire.PULL).contains(path) ? writers : readers;
-            request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(path, body))));
+            request.body().onSuccess(body -> offload(pool, request, () -> reply(request, 200, answer(request, body))));
         }
     }
 
@@ -145,11 +145,16 @@ final class LaneServer implements AutoCloseable {
         }
     }
 
-    private Buffer answer(String path, Buffer body) throws IOException {
+    /** Whether what this node lacks proves anything. Without a mark it may stand in for the folder that the caller knew. */
+    private boolean vouchesTo(HttpServerRequest request) {
+        return (network.era() != null || !PeerNetwork.expectsMark(request)) && node.ready.getAsBoolean();
+    }
+
+    private Buffer answer(HttpServerRequest request, Buffer body) throws IOException {
         // Read first: a node that becomes ready in the middle of a request may have looked too early.
-        boolean ready = node.ready.getAsBoolean();
+        boolean ready = vouchesTo(request);
         Catalog catalog = node.objects.catalog();
-        return switch (path) {
+        return switch (request.path()) {
             case Wire.LIST -> {
                 Wire.Query query = Wire.QUERY.decode(body);
                 List<Seal> seals =
@@ -160,7 +165,10 @@ final class LaneServer implements AutoCloseable {
                 Wire.Since since = Wire.SINCE.decode(body);
                 yield Wire.PAGE.encode(catalog.arrivals(since.cursor(), since.minAgeMillis()));
             }
-            case Wire.LAG -> Wire.REPAIR_LAG.encode(node.lag.get());
+            case Wire.LAG -> {
+                Wire.RepairLag lag = node.lag.get();
+                yield Wire.REPAIR_LAG.encode(ready ? lag : new Wire.RepairLag(lag.nodes(), Long.MAX_VALUE));
+            }
             case Wire.DELETE -> {
                 node.objects.delete(Wire.NAMES.decode(body));
                 yield Buffer.buffer();
@@ -198,7 +206,7 @@ final class LaneServer implements AutoCloseable {
     }
 
     private void readRest(HttpServerRequest request, List<Wire.Range> ranges, List<Wire.Answer> answers) {
-        boolean ready = node.ready.getAsBoolean();
+        boolean ready = vouchesTo(request);
         long sealedBytes = 0;
         for (Wire.Range range : ranges.subList(answers.size(), ranges.size())) {
             ByteBuffer bytes = node.objects.fromMemory(range);
@@ -250,7 +258,7 @@ final class LaneServer implements AutoCloseable {
 
     /** A large object goes out unread, by sendfile. The receiver verifies it, and reports a corrupt one. */
     private void send(HttpServerRequest request, String name) throws IOException {
-        boolean ready = node.ready.getAsBoolean();
+        boolean ready = vouchesTo(request);
         if (node.objects.catalog().find(name) instanceof Stored.InFile file) {
             FileChannel channel;
             try {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Ids;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Troubles;
@@ -154,6 +155,28 @@ class S3ObjectStoreTest extends ObjectStoreContract {
 
             emptied.mark().advance(point).join();
             put.run();
+        }
+    }
+
+    @Test
+    void bucketThatHasLostItsMarkProvesNoAbsence() {
+        Point point = new History().begin(100);
+        try (S3ObjectStore emptied = under("unmounted");
+                S3Client client = S3Settings.of(bucket, KEYS).client(1, Duration.ofSeconds(30))) {
+            List<Runnable> reads = List.of(
+                    () -> emptied.get("pack/a", 0, 1, ObjectStore.Lane.PROMPT).join(),
+                    () -> emptied.get("pack/a", 0, 0, ObjectStore.Lane.BULK).join(),
+                    () -> emptied.stream("pack/a", 1, (_, _) -> {}).join());
+            emptied.mark().advance(point).join();
+
+            client.deleteObject(request -> request.bucket("almanac").key("unmounted/" + BucketMark.NAME));
+            assertThatThrownBy(emptied.list("pack/", "", 10)::join).hasMessageContaining("mark is gone");
+            assertThatThrownBy(emptied.delete(List.of("pack/a"))::join).hasMessageContaining("mark is gone");
+            reads.forEach(read -> assertThatThrownBy(read::run).hasMessageContaining("mark is gone"));
+
+            emptied.mark().advance(point).join();
+            assertThat(emptied.list("pack/", "", 10).join()).isEmpty();
+            reads.forEach(read -> assertThatThrownBy(read::run).hasCauseInstanceOf(MissingObjectException.class));
         }
     }
 

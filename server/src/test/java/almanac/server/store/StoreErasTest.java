@@ -3,6 +3,7 @@ package almanac.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.task.Troubles;
 import almanac.server.net.PeerNetwork;
@@ -35,6 +36,31 @@ class StoreErasTest {
             assertThatThrownBy(store.delete(List.of("kept"))::join).hasMessageContaining("unavailable");
             assertThat(store.get("kept", 0, 1, Lane.BULK).join()).isEqualTo(KEPT);
             assertThat(node.catalog().objects()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void storeWithoutAMarkProvesNoAbsenceToOneWhoHasSeenItMarked(@TempDir Path folder) {
+        PeerNetwork own = new PeerNetwork("secret");
+        PeerNetwork callers = new PeerNetwork("secret");
+        callers.speakFor(() -> 1L);
+        try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of());
+                StoreService node = StoreService.start(
+                        cluster.config(), cluster.config().nodes().getFirst(), own, new Troubles(() -> 0), () -> false);
+                ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
+            StoreCluster.await("the node is ready", node::isReady);
+            assertThat(store.list("pack/", "", 10).join()).isEmpty();
+
+            callers.expectMark(() -> true);
+            assertThatThrownBy(store.list("pack/", "", 10)::join).hasMessageContaining("may lie only on other");
+            assertThatThrownBy(store.get("pack/a", 0, 1, Lane.BULK)::join).hasMessageContaining("too few");
+            assertThatThrownBy(store.stream("pack/a", 1, (_, _) -> {})::join).hasMessageContaining("too few");
+            assertThat(store.repairLagMillis().join()).isEqualTo(Long.MAX_VALUE);
+
+            own.speakFor(() -> 1L);
+            assertThat(store.list("pack/", "", 10).join()).isEmpty();
+            assertThatThrownBy(store.get("pack/a", 0, 1, Lane.BULK)::join)
+                    .hasCauseInstanceOf(MissingObjectException.class);
         }
     }
 
