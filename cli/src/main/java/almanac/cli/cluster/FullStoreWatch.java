@@ -27,6 +27,15 @@ final class FullStoreWatch {
 
     /** Takes each status of the node while it isn't ready. */
     void requireProgress(JsonTree status) {
+        if (isStuck(status)) {
+            throw new ClusterException(id + " has no room for its share of the store, so it can't become ready. Give it"
+                    + " more room and run `almanac cluster restart --changed`, or run `almanac cluster remove " + id
+                    + "`");
+        }
+    }
+
+    /** Takes each status of the node while it is waited for. */
+    boolean isStuck(JsonTree status) {
         long lacking = status.at("/store/repair_backlog").asLong(0);
         long freeBytes = status.at("/store/free_bytes").asLong(0);
         if (!isFull(status) || lacking == 0 || lacking != backlog || freeBytes > mostFreeBytes) {
@@ -34,10 +43,6 @@ final class FullStoreWatch {
         }
         backlog = lacking;
         mostFreeBytes = Math.max(mostFreeBytes, freeBytes);
-        if (clockNanos.getAsLong() - progressNanos > PATIENCE.toNanos()) {
-            throw new ClusterException(id + " has no room for its share of the store, so it can't become ready. Give it"
-                    + " more room and run `almanac cluster restart --changed`, or run `almanac cluster remove " + id
-                    + "`");
-        }
+        return clockNanos.getAsLong() - progressNanos > PATIENCE.toNanos();
     }
 }

@@ -1,5 +1,6 @@
 package almanac.cli.cluster;
 
+import almanac.client.JsonTree;
 import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Family;
@@ -62,7 +63,7 @@ public final class Membership implements AutoCloseable {
         }
         apply(next, rollout);
         if (node.has(Role.STORE)) {
-            awaitOneListOfStores(next, map);
+            awaitOneListOfStores(next, map, null);
         }
         return next.node(node.id());
     }
@@ -141,7 +142,7 @@ public final class Membership implements AutoCloseable {
         try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
             remaining.set(Draining.FAMILY, id, null);
             if (node.has(Role.STORE)) {
-                awaitOneListOfStores(next, remaining);
+                awaitOneListOfStores(next, remaining, null);
             }
         }
         return node;
@@ -155,7 +156,7 @@ public final class Membership implements AutoCloseable {
             rollout.requireLookupsSurvive(holders());
         }
         List<NodeConfig> restarted = rollout.run(!onlyChanged);
-        awaitOneListOfStores(cluster, map);
+        awaitOneListOfStores(cluster, map, null);
         return restarted;
     }
 
@@ -191,7 +192,7 @@ public final class Membership implements AutoCloseable {
             rollout.requireLookupsSurvive(holders());
             // The last change can't end while a node is lost.
             if (cluster.with(Role.STORE).stream().allMatch(Ports::isListening)) {
-                awaitOneListOfStores(cluster, map);
+                awaitOneListOfStores(cluster, map, changed.id());
             }
         }
         return rollout;
@@ -203,15 +204,27 @@ public final class Membership implements AutoCloseable {
     }
 
     /** Until then, some objects may have too few replicas under the new list. */
-    private void awaitOneListOfStores(ClusterConfig config, OperatorMap source)
+    private void awaitOneListOfStores(ClusterConfig config, OperatorMap source, @Nullable String leaving)
             throws IOException, InterruptedException {
         List<String> ids = config.storeList();
-        new Watch(config, machines, log)
-                .withoutStoppedNodes()
-                .await(
-                        "every object is on the stores " + ids,
-                        () -> source.read().of(StoreLists.FAMILY).values().stream()
-                                .allMatch(lists -> lists.otherThan(ids).isEmpty()));
+        Watch stores = new Watch(config, machines, log).withoutStoppedNodes();
+        StoreChangeWatch change = new StoreChangeWatch(leaving, System::nanoTime);
+        stores.await("every object is on the stores " + ids, () -> {
+            List<StoreLists.Use> old = source.read().of(StoreLists.FAMILY).values().stream()
+                    .flatMap(lists -> lists.otherThan(ids).stream())
+                    .toList();
+            return old.isEmpty() || change.mayGoOn(old, statusOfStores(config, stores));
+        });
+    }
+
+    private static Map<String, JsonTree> statusOfStores(ClusterConfig config, Watch watch) {
+        List<NodeConfig> stores = config.with(Role.STORE);
+        Map<String, JsonTree> statuses = new TreeMap<>();
+        if (!stores.isEmpty()) {
+            Watch.Status status = watch.seenBy(stores.getFirst());
+            stores.forEach(store -> statuses.put(store.id(), status.of(store)));
+        }
+        return statuses;
     }
 
     private @Nullable String whyNotWhole(NodeConfig changed, List<NodeConfig> lost) {
