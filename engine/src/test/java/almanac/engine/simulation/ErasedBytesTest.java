@@ -133,11 +133,7 @@ class ErasedBytesTest {
             scene.auditor.stop();
             scene.replace("", file(2, "1"));
             IntStream.range(0, 30).forEach(row -> scene.put("k" + row, "a=2"));
-            long owner = scene.call(engine -> {
-                try (var claim = engine.node().claims().open(null)) {
-                    return claim.id();
-                }
-            });
+            long owner = closedClaim(scene);
             String label = Label.nameOf(owner);
             String run = ObjectNames.of(new Address.Stored(Address.Kind.RUN, owner, 0));
             byte[] listed = Cbor.encode(new Label(TABLE, 1));
@@ -257,6 +253,21 @@ class ErasedBytesTest {
         });
     }
 
+    @Test
+    void damagedPackStaysIfItsSegmentLacksIt() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            String segment = awaitSegment(scene);
+            String pack = ObjectNames.pack(ObjectNames.owner(segment), scene.cluster.objects.saved(segment).length);
+
+            bringBackDamaged(scene, pack, new byte[] {1});
+            scene.outside.sleep(MINUTES);
+
+            assertThat(scene.cluster.objects.names(ObjectNames.PACKS)).contains(pack);
+        });
+    }
+
     /** The put of a fold failed, and its one replica went bad. */
     @Test
     void packsAreFoldedThoughTheirSegmentIsThereAndDamaged() {
@@ -285,7 +296,7 @@ class ErasedBytesTest {
             scene.auditor.stop();
             scene.replace("", "id,a", "k,secret");
             scene.delete("k");
-            bringBackDamaged(scene, Label.nameOf(1), Cbor.encode(new Label(TABLE, 1)));
+            bringBackDamaged(scene, Label.nameOf(closedClaim(scene)), Cbor.encode(new Label(TABLE, 1)));
 
             purge(scene, "purge");
             awaitDone(scene);
@@ -436,6 +447,14 @@ class ErasedBytesTest {
         return scene.cluster.objects.names("").stream()
                 .filter(name -> new String(scene.cluster.objects.saved(name), ISO_8859_1).contains(text))
                 .toList();
+    }
+
+    private static long closedClaim(Scene scene) {
+        return scene.call(engine -> {
+            try (var claim = engine.node().claims().open(null)) {
+                return claim.id();
+            }
+        });
     }
 
     private static Map<String, byte[]> contentsOf(Scene scene, List<String> names) {
