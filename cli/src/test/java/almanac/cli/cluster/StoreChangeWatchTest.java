@@ -19,7 +19,8 @@ class StoreChangeWatchTest {
 
     @Test
     void fullNodeMayLeaveThoughItHoldsUpTheLastChange() {
-        assertThat(look(new StoreChangeWatch("c", () -> nowNanos), "a", "b", "c")).isTrue();
+        assertThat(look(new StoreChangeWatch("c", () -> nowNanos), "a", "b", "c"))
+                .isTrue();
     }
 
     @Test

@@ -44,7 +44,9 @@ public final class ObjectNames {
      * @param least its number is at least this
      */
     public static String nextForm(String segment, long least) {
-        return segment(owner(segment)) + FORM + Ids.text(Math.max(least, isFirstForm(segment) ? 1 : sequence(segment) + 1));
+        return segment(owner(segment))
+                + FORM
+                + Ids.text(Math.max(least, isFirstForm(segment) ? 1 : sequence(segment) + 1));
     }
 
     public static boolean isFirstForm(String segment) {

@@ -151,7 +151,8 @@ public final class Cleaner {
             LongPredicate needed =
                     owner -> open.contains(owner) || live.owners().contains(owner);
             boolean runsAreGone = troubles.attempt(
-                    "delete purged runs", () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
+                    "delete purged runs",
+                    () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
             troubles.attempt(
                     "erase",
                     () -> erase(

@@ -238,7 +238,8 @@ final class Eraser {
      * @param erasures all that are recorded
      * @return its latest form, which is empty if it has none, or null if that can't be read
      */
-    private byte @Nullable [] saveAgain(long claim, List<Versioned<Erasure>> erasures, long leastForm, UnaryOperator<byte[]> change) {
+    private byte @Nullable [] saveAgain(
+            long claim, List<Versioned<Erasure>> erasures, long leastForm, UnaryOperator<byte[]> change) {
         List<Listed> forms =
                 Listings.byOwner(scheduler, store, ObjectNames.segment(claim)).getOrDefault(claim, List.of());
         long bytes = forms.stream().mapToLong(Listed::length).max().orElse(0);

@@ -46,7 +46,11 @@ class StoreErasTest {
         callers.speakFor(() -> 1L);
         try (StoreCluster cluster = new StoreCluster(folder, 1, Map.of());
                 StoreService node = StoreService.start(
-                        cluster.config(), cluster.config().nodes().getFirst(), own, new Troubles(() -> 0), () -> false);
+                        cluster.config(),
+                        cluster.config().nodes().getFirst(),
+                        own,
+                        new Troubles(() -> 0),
+                        () -> false);
                 ReplicatedObjectStore store = new ReplicatedObjectStore(cluster.config(), callers)) {
             StoreCluster.await("the node is ready", node::isReady);
             assertThat(store.list("pack/", "", 10).join()).isEmpty();
