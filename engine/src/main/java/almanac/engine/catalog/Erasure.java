@@ -1,6 +1,9 @@
 package almanac.engine.catalog;
 
+import almanac.engine.Node;
+import almanac.engine.task.Tasks;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Left by a table's last purge, under the table's name. Whatever the table wrote before is garbage, though the history
@@ -14,6 +17,17 @@ import java.util.List;
  */
 public record Erasure(long tag, long revision, long spared, List<Long> formerOwners, boolean isDone) {
     public static final Family<Erasure> FAMILY = Family.of("erasure/", Erasure.class);
+
+    /** How many are not done. It is at least 1 unless the mirror is seen to be current in time, since one that lags may lack some. Tasks only. */
+    public static long pending(Node node, long waitMillis) {
+        CompletableFuture<Boolean> synced =
+                node.scheduler().spawn(() -> Tasks.attempt("count erasures", node.catalog()::sync));
+        boolean isCurrent = node.scheduler().awaitDone(synced, waitMillis) && node.await(synced);
+        long seen = node.catalog().stream(FAMILY, "", "")
+                .filter(erasure -> !erasure.get().isDone())
+                .count();
+        return isCurrent ? seen : Math.max(1, seen);
+    }
 
     public Erasure done() {
         return new Erasure(tag, revision, spared, formerOwners, true);

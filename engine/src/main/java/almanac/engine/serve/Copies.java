@@ -128,10 +128,10 @@ public final class Copies {
         return settled;
     }
 
-    /** Tables that it holds, and can't yet answer for. */
+    /** Tables that it holds, and can't yet answer for, or only with a stale copy. */
     public List<String> loading(int limit) {
         return behind.stream()
-                .filter(copy -> copy.view == null && copy.wanted != null)
+                .filter(copy -> (copy.view == null || isStale(copy)) && copy.wanted != null)
                 .limit(limit)
                 .map(copy -> copy.name.toString())
                 .toList();

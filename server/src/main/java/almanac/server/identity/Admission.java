@@ -149,7 +149,7 @@ public final class Admission {
     }
 
     /** Only {@link #force} leaves a folder so, since one settles only once it has a tag. */
-    private static boolean isForced(Standing standing, @Nullable FolderTag tag) {
+    static boolean isForced(Standing standing, @Nullable FolderTag tag) {
         return standing == Standing.SETTLED && tag == null;
     }
 

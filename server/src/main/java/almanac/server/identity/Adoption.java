@@ -28,7 +28,7 @@ public final class Adoption {
     private Adoption() {}
 
     /** Throws a {@link Refusal} if it isn't, and {@code UNAVAILABLE} if the store can't tell yet. */
-    static void check(Changes map, ObjectStore store) {
+    static void check(Changes map, ObjectStore store, List<Testimony> ofStore) {
         List<FileRef> snapshots = map.changes().stream()
                 .filter(change -> change.key().startsWith(Pointer.FAMILY.prefix()) && change.value() != null)
                 .map(change -> Pointer.FAMILY.decoder().apply(change.value()).snapshot())
@@ -47,7 +47,10 @@ public final class Adoption {
                     .formatted(stray.get(), CURE));
         }
         StoredFiles files = new StoredFiles(store);
-        if (!snapshots.isEmpty() && snapshots.stream().noneMatch(snapshot -> holds(files, snapshot))) {
+        boolean isLossAccepted = ofStore.stream().anyMatch(word -> Admission.isForced(word.standing(), word.tag()));
+        if (!isLossAccepted
+                && !snapshots.isEmpty()
+                && snapshots.stream().noneMatch(snapshot -> holds(files, snapshot))) {
             throw new Refusal("The store lacks the tables that the pointer nodes' map names. " + CURE);
         }
     }

@@ -29,7 +29,7 @@ public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, 
         all.add(new Testimony("another node", shown, false, null));
         weigh(Point.of(map), ofStore, all, forced);
         if (isUnmarked(ofStore)) {
-            Adoption.check(map, store);
+            Adoption.check(map, store, ofStore);
         }
         return all.stream().map(Testimony::seen).filter(Objects::nonNull).toList();
     }

@@ -157,11 +157,12 @@ final class VettedMap implements PointerStore {
         }
         Point before = followed;
         if (before == null || !before.sharesEra(point)) {
-            if (Inquest.isUnmarked(marks.read().join())) {
+            List<Testimony> ofStore = marks.read().join();
+            if (Inquest.isUnmarked(ofStore)) {
                 if (!whole) {
                     throw ErrorCode.UNAVAILABLE.because("No node with the whole map has yet checked the store.");
                 }
-                Adoption.check(map, store);
+                Adoption.check(map, store, ofStore);
             }
             admission.apply(point).join();
             marks.advance(point).join();

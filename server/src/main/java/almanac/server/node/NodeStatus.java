@@ -136,13 +136,7 @@ final class NodeStatus {
         }
         details.put("backup", backup());
         if (engine.builder() != null) {
-            details.put(
-                    "erasure",
-                    Map.of(
-                            "pending_tables",
-                            engine.node().catalog().stream(Erasure.FAMILY, "", "")
-                                    .filter(erasure -> !erasure.get().isDone())
-                                    .count()));
+            details.put("erasure", Map.of("pending_tables", Erasure.pending(engine.node(), ASK_MILLIS / 2)));
         }
         details.put("identity", identity.status());
         details.put("background", background(engine.node().scheduler().troubles()));

@@ -52,23 +52,39 @@ class InquestTest {
     }
 
     @Test
+    void emptyStoreGoesToAMapWithTablesOnceAFolderIsForced() {
+        Testimony empty = new Testimony("store-1", null, false, null);
+        Testimony forced = new Testimony("store-2", null, false, null, Standing.SETTLED, null);
+        Changes map = mapNaming(sealed(1), 50);
+
+        assertThatThrownBy(() -> Adoption.check(map, store, List.of(empty))).hasMessageContaining("lacks");
+        assertThatCode(() -> Adoption.check(map, store, List.of(empty, forced))).doesNotThrowAnyException();
+
+        store.put(ObjectNames.segment(51), sealed(1), Lane.BULK).join();
+        assertThatThrownBy(() -> Adoption.check(map, store, List.of(forced))).hasMessageContaining("never wrote");
+    }
+
+    @Test
     void storeWithoutAMarkGoesOnlyToTheMapThatWroteIt() {
         byte[] snapshot = sealed(1);
         store.put("base/readme", snapshot, Lane.BULK).join();
         Changes formatted = new Changes(0, true, List.of());
-        assertThatCode(() -> Adoption.check(formatted, store)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> Adoption.check(mapNaming(snapshot, 50), store)).hasMessageContaining("lacks");
+        assertThatCode(() -> Adoption.check(formatted, store, List.of())).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Adoption.check(mapNaming(snapshot, 50), store, List.of()))
+                .hasMessageContaining("lacks");
 
         store.put(ObjectNames.pack(50, 0), snapshot, Lane.BULK).join();
-        assertThatCode(() -> Adoption.check(mapNaming(snapshot, 50), store)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> Adoption.check(formatted, store)).hasMessageContaining("never wrote");
-        assertThatThrownBy(() -> Adoption.check(new Changes(900, true, List.of()), store))
+        assertThatCode(() -> Adoption.check(mapNaming(snapshot, 50), store, List.of()))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> Adoption.check(formatted, store, List.of())).hasMessageContaining("never wrote");
+        assertThatThrownBy(() -> Adoption.check(new Changes(900, true, List.of()), store, List.of()))
                 .hasMessageContaining("never wrote");
-        assertThatThrownBy(() -> Adoption.check(mapNaming(sealed(2), 50), store))
+        assertThatThrownBy(() -> Adoption.check(mapNaming(sealed(2), 50), store, List.of()))
                 .hasMessageContaining("lacks");
 
         store.put(ObjectNames.segment(51), snapshot, Lane.BULK).join();
-        assertThatThrownBy(() -> Adoption.check(mapNaming(snapshot, 50), store)).hasMessageContaining("never wrote");
+        assertThatThrownBy(() -> Adoption.check(mapNaming(snapshot, 50), store, List.of()))
+                .hasMessageContaining("never wrote");
     }
 
     @Test
@@ -83,12 +99,12 @@ class InquestTest {
         changes.addAll(mapNaming(snapshot, 50).changes());
         Changes map = new Changes(50, true, changes);
 
-        assertThatThrownBy(() -> Adoption.check(map, store)).hasMessageContaining("lacks");
-        assertThatCode(() -> Adoption.check(onlyDropped, store)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Adoption.check(map, store, List.of())).hasMessageContaining("lacks");
+        assertThatCode(() -> Adoption.check(onlyDropped, store, List.of())).doesNotThrowAnyException();
 
         store.put(ObjectNames.pack(50, 0), snapshot, Lane.BULK).join();
-        assertThatCode(() -> Adoption.check(map, store)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> Adoption.check(onlyDropped, store)).hasMessageContaining("never wrote");
+        assertThatCode(() -> Adoption.check(map, store, List.of())).doesNotThrowAnyException();
+        assertThatThrownBy(() -> Adoption.check(onlyDropped, store, List.of())).hasMessageContaining("never wrote");
     }
 
     private static byte[] sealed(int content) {

@@ -1,0 +1,82 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.Node;
+import almanac.engine.Role;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Erasure;
+import almanac.engine.storage.ObjectNames;
+import almanac.reference.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/** The parts of a node's status on which scripts wait. */
+class TrueStatusTest {
+    @Test
+    void copyThatAFullDiskKeepsStaleStandsInForNoOther() {
+        Scene.largeForADay(scene -> {
+            Machine full = scene.cluster.machine("serve-1");
+            scene.replace("", file(20, "1"));
+            scene.awaitCopy(full);
+            scene.auditor.stop();
+            assertThat(full.engine.copies().loading(10)).isEmpty();
+
+            full.disk.capacityBytes = 1;
+            scene.replace("", file(100, "2"));
+            scene.outside.sleep(20_000);
+            assertThat(full.engine.copies().loading(10)).containsExactly(TABLE.toString());
+
+            full.disk.capacityBytes = 1 << 30;
+            scene.cluster.within(
+                    60_000,
+                    "it counts again",
+                    () -> full.engine.copies().loading(10).isEmpty());
+        });
+    }
+
+    @Test
+    void builderThatHasNotHeardOfAPurgeDoesNotCountItAsDone() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(20, "1"));
+            Machine behind = scene.cluster.with(Role.BUILD).getFirst();
+            assertThat(pending(scene, behind)).isZero();
+
+            scene.isolate(behind);
+            assertThat(pending(scene, behind)).isOne();
+
+            scene.reconnect(behind);
+            scene.cluster.within(60_000, "it is current", () -> pending(scene, behind) == 0);
+        });
+    }
+
+    @Test
+    @KnownBug("full-4")
+    void erasureEndsThoughAnotherTablesOnlyPackIsDamaged() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            TableName other = new TableName("other", "stock");
+            scene.send(scene.upload(other, "", "id,a", "k,1"));
+            scene.cluster.objects.rot(
+                    scene.cluster.objects.names(ObjectNames.PACKS).getLast());
+            scene.replace("", file(2, "1"));
+            scene.delete("k0");
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            scene.outside.sleep(10 * 60_000);
+
+            assertThat(scene.cluster
+                            .pointers
+                            .get(Erasure.FAMILY, TABLE.toString())
+                            .isDone())
+                    .isTrue();
+        });
+    }
+
+    private static long pending(Scene scene, Machine builder) {
+        Node node = builder.engine.node();
+        return scene.outside.await(node.scheduler().spawn(() -> Erasure.pending(node, 500)));
+    }
+}
