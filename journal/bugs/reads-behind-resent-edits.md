@@ -26,3 +26,5 @@ At most 256 writes are sent again at a time, where it was 128, and only if they 
 ## Tests
 
 `BacklogTest.editsThatHoldAllTurnsLeaveReadsAndOtherTablesTheirs`, which fails if all calls share the turns.
+
+The script of record-known1 was run again on a machine with as much work as cores. With this client, edits waited 3.6, 5, 7 and 9 s beyond the outage, and only the first run passed. With the one before, run in turn with two of those, they waited 6 and 7 s. Every edit had an outcome. It was not run on a quiet machine.
