@@ -13,6 +13,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.history.History;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.quota.Allowances;
 import almanac.engine.quota.Growth;
@@ -71,6 +72,9 @@ final class TableWriter {
     private long failures;
 
     private @Nullable Committed state;
+    /** Set while a write that a full store has refused is tried again. No other is under way then. */
+    private @Nullable Relief relief;
+
     private long surveyedGeneration;
     private boolean surveyedLoss;
 
@@ -161,7 +165,7 @@ final class TableWriter {
         while (tasks == 1 && !queue.isEmpty()) {
             List<Waiting> batch = takeBatch();
             try {
-                commitDespiteDamage(batch);
+                commitDespiteFullStore(batch);
             } catch (RuntimeException | Error e) {
                 // A snapshot that is gone means only that this node's view of the table is too old.
                 Throwable failure = e instanceof MissingObjectException ? tooSlow() : e;
@@ -215,6 +219,22 @@ final class TableWriter {
             surveyedGeneration = generation;
         }
         return surveyedLoss;
+    }
+
+    private void commitDespiteFullStore(List<Waiting> batch) {
+        try {
+            commitDespiteDamage(batch);
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.STORAGE_FULL || batch.getFirst().relief() == null) {
+                throw e;
+            }
+            relief = batch.getFirst().relief();
+            try {
+                commitDespiteDamage(batch);
+            } finally {
+                relief = null;
+            }
+        }
     }
 
     private void commitDespiteDamage(List<Waiting> batch) {
@@ -351,7 +371,9 @@ final class TableWriter {
     /** A lost run stops edits, which no copy could show, but not the writes that lead to the table's replacement. */
     private Draft merged(Draft draft, Waiting first) {
         try {
-            draft.mergeSmallRuns(merges);
+            if (relief == null) {
+                draft.mergeSmallRuns(merges);
+            }
         } catch (RuntimeException e) {
             if (first.isEdit() || !Damage.isLoss(e)) {
                 throw e;
@@ -380,7 +402,7 @@ final class TableWriter {
     }
 
     private Flight launch(Draft draft, boolean mayBeFollowed) {
-        Packs.Pack pack = packs.open();
+        Packs.Pack pack = relief == null ? packs.open() : packs.openAlone(relief);
         Draft.Placed placed = draft.placeIn(pack);
         Flight flight = new Flight(
                 new Committed(pointer(draft.generation(), placed.pointer()), placed.table(), true),

@@ -1,20 +1,34 @@
 package almanac.engine.commit;
 
+import almanac.engine.port.ObjectStore.Relief;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A write in a table's queue, with about the memory that it holds. */
 record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outcome> outcome) {
-    /** Upkeep, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
+    /** Upkeep, drops, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
     boolean mayOvertake() {
         return switch (write.operation()) {
             case Operation.Compact _,
                     Operation.Fold _,
                     Operation.Purge _,
+                    Operation.DropTable _,
                     Operation.Wipe _,
                     Operation.Relocate _,
                     Operation.CommitUpload _,
                     Operation.CloseUpload _ -> true;
             default -> false;
+        };
+    }
+
+    /** Null unless it leads to room in the store, and so must go on when that is full. */
+    @Nullable
+    Relief relief() {
+        return switch (write.operation()) {
+            case Operation.DropTable _, Operation.Wipe _, Operation.CloseUpload _ -> Relief.REMOVAL;
+            case Operation.Purge purge -> purge.fileBytes() == 0 ? Relief.REMOVAL : Relief.REWRITE;
+            case Operation.Relocate _ -> Relief.RELOCATION;
+            default -> null;
         };
     }
 

@@ -22,6 +22,16 @@ public interface ObjectStore {
         BULK
     }
 
+    /** Why a put may use the last of a full store's room, which is kept from edits: no room comes free without it. */
+    enum Relief {
+        /** It takes a table out of old segments. There may be many, so it leaves room for the other kinds. */
+        RELOCATION,
+        /** It saves what a purge keeps. That may be large, so it leaves room for the last kind. */
+        REWRITE,
+        /** It commits the end of some data, and is small. */
+        REMOVAL
+    }
+
     record Listed(String name, long length) {}
 
     /** Takes consecutive pieces of an object. It may block, and must not keep the buffer. */
@@ -34,6 +44,11 @@ public interface ObjectStore {
      * object may or may not exist. If the name is taken, either content may stay, and is then just as durable.
      */
     CompletableFuture<Void> put(String name, byte[] content, Lane lane);
+
+    /** A bulk put for which room is kept, if the store can keep any. */
+    default CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
+        return put(name, content, Lane.BULK);
+    }
 
     /** Exactly the bytes that were put, never corrupt ones. Small gets made close together may travel as one. */
     CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane);

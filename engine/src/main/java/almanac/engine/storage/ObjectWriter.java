@@ -16,6 +16,7 @@ public final class ObjectWriter {
     private final long owner;
     private @Nullable Label unsavedLabel;
     private long sequence;
+    private boolean freesRoom;
 
     /** Writers that share an owner have different epochs. */
     public ObjectWriter(Node node, long owner, int epoch) {
@@ -34,6 +35,12 @@ public final class ObjectWriter {
     /** A writer of runs needs one. */
     public ObjectWriter labelled(Label label) {
         unsavedLabel = label;
+        return this;
+    }
+
+    /** For a purge, which must go on in a full store. */
+    public ObjectWriter freeingRoom() {
+        freesRoom = true;
         return this;
     }
 
@@ -60,11 +67,14 @@ public final class ObjectWriter {
         try {
             node.await(node.store().put(name, bytes, ObjectStore.Lane.BULK));
         } catch (AlmanacException e) {
-            if (e.code() != ErrorCode.STORAGE_FULL || kind != Address.Kind.RUN) {
+            if (e.code() != ErrorCode.STORAGE_FULL || (kind != Address.Kind.RUN && !freesRoom)) {
                 throw e;
             }
             // Edits and undo depend on runs, so these may use the room that is kept for edits.
-            node.await(node.store().put(name, bytes, ObjectStore.Lane.PROMPT));
+            node.await(
+                    freesRoom
+                            ? node.store().putToFreeRoom(name, bytes, ObjectStore.Relief.REWRITE)
+                            : node.store().put(name, bytes, ObjectStore.Lane.PROMPT));
         }
     }
 }

@@ -89,6 +89,11 @@ public final class RecentPacks implements ObjectStore {
         return name.startsWith(ObjectNames.PACKS) ? saved.thenRun(() -> keep(name, content)) : saved;
     }
 
+    @Override
+    public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
+        return store.putToFreeRoom(name, content, relief);
+    }
+
     /** Ranges that are asked for together share a call. */
     @Override
     public CompletableFuture<byte[]> get(String name, long offset, int length, Lane lane) {

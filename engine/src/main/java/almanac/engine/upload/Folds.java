@@ -90,12 +90,15 @@ public final class Folds {
      * Saves the rows of {@code source}, a file in the table's columns, as a file without differences, and has the copies fetch
      * that. The claim owns its objects, and closing it ends the work. A small file stays inline.
      *
-     * @param keepsOrder whether rows that are in row files stay in such, however few they are
+     * @param isPurge whether rows that are in row files stay in such, however few they are, and a full store takes them
      */
-    public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim, boolean keepsOrder) {
+    public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim, boolean isPurge) {
         Settings.Sizes sizes = node.sizes();
         long seed = table.snapshot().seed();
         ObjectWriter objects = new ObjectWriter(node, claim.id(), 0);
+        if (isPurge) {
+            objects.freeingRoom();
+        }
         Staging staging = new Staging(node, name, claim.guard());
         RowSet rows;
         try (LocalTables.Local local =
@@ -132,7 +135,7 @@ public final class Folds {
         }
         FileBuilder builder = new FileBuilder(node, name, Duplicates.REFUSE, seed);
         FileLayer file;
-        if (builder.isSmall(rows) && !(keepsOrder && !source.rowSet().isEmpty() && rows.rows() > 0)) {
+        if (builder.isSmall(rows) && !(isPurge && !source.rowSet().isEmpty() && rows.rows() > 0)) {
             file = builder.keyed(rows, source.endsWithLineBreak(), workshop.sorts(), objects);
             staging.add(file.files());
         } else {

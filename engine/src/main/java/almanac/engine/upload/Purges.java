@@ -111,7 +111,9 @@ public final class Purges {
     private Outcome rewrite(
             TableName name, Table table, Request request, Claims.Held claim, PointerStore.Condition noOtherPurge) {
         // Epoch 0 is the fold's.
-        ObjectWriter objects = new ObjectWriter(node, claim.id(), 1).labelled(new Label(name, claim.id()));
+        ObjectWriter objects = new ObjectWriter(node, claim.id(), 1)
+                .labelled(new Label(name, claim.id()))
+                .freeingRoom();
         Purged runs = Purged.NOTHING.advance(node, table, () -> objects);
         DeletedRows first = DeletedRows.of(node, name, table, runs.edits(), objects);
         DeletedRows deleted = first.in(

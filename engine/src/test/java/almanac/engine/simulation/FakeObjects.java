@@ -1,6 +1,7 @@
 package almanac.engine.simulation;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
@@ -27,6 +28,9 @@ final class FakeObjects {
     private static final long HAUNT_MILLIS = 8000;
 
     boolean hasRoom = true;
+    /** While set, only the puts that free room are taken. */
+    boolean isFull;
+
     private boolean isDear;
     private final World world;
     private final Network network;
@@ -123,6 +127,16 @@ final class FakeObjects {
         return new ObjectStore() {
             @Override
             public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+                return call("put " + name, () -> {
+                    if (isFull) {
+                        throw ErrorCode.STORAGE_FULL.because("the disk is full");
+                    }
+                    return store(name, content);
+                });
+            }
+
+            @Override
+            public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
                 return call("put " + name, () -> store(name, content));
             }
 

@@ -85,6 +85,16 @@ public final class CompressingStore implements ClosableObjectStore {
 
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
+        return compressed(name, content, bytes -> store.put(name, bytes, lane));
+    }
+
+    @Override
+    public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
+        return compressed(name, content, bytes -> store.putToFreeRoom(name, bytes, relief));
+    }
+
+    private CompletableFuture<Void> compressed(
+            String name, byte[] content, Function<byte[], CompletableFuture<Void>> put) {
         boolean isWorthIt = ObjectNames.isDifference(name)
                 ? content.length >= Frames.BLOCK_BYTES
                 : compresses
@@ -92,11 +102,10 @@ public final class CompressingStore implements ClosableObjectStore {
                         && content.length >= LEAST_FILE_BYTES
                         && !RowFile.startsWith(content[0]);
         if (!isWorthIt) {
-            return store.put(name, content, lane);
+            return put.apply(content);
         }
         ObjectRules.checkRange(name, 0, content.length);
-        return Threads.submit(packers, () -> Frames.compress(content))
-                .thenCompose(bytes -> store.put(name, bytes, lane));
+        return Threads.submit(packers, () -> Frames.compress(content)).thenCompose(put);
     }
 
     @Override

@@ -17,6 +17,12 @@ record GuardedStore(ObjectStore store, VettedMap map) implements ObjectStore {
         return obstacle == null ? store.put(name, content, lane) : CompletableFuture.failedFuture(obstacle);
     }
 
+    @Override
+    public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
+        AlmanacException obstacle = map.obstacle();
+        return obstacle == null ? store.putToFreeRoom(name, content, relief) : CompletableFuture.failedFuture(obstacle);
+    }
+
     /** The mark goes first, so that no map which still names these objects can ever start on this store. */
     @Override
     public CompletableFuture<Void> delete(List<String> names) {

@@ -12,10 +12,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Who may use what is left of the disk. With under two reserves free, new uploads are turned away; under one, bulk
- * puts; under an eighth, prompt puts too, which leaves that much to whatever shares the disk.
+ * puts; under an eighth, prompt puts too, which leaves the rest to the writes that free room: see {@link Purpose}.
  *
  * <p>Each object also takes heap, in the {@link Catalog}. Near that limit uploads are turned away, and at it prompt puts.
- * Bulk puts go on, since the cleaner needs one to join many packs into one object.
+ * Bulk puts go on, since the cleaner needs one to join many packs into one object. So do drops and purges, and relocations a little longer.
  */
 final class DiskSpace {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
@@ -44,7 +44,7 @@ final class DiskSpace {
     static AlmanacException full() {
         return ErrorCode.STORAGE_FULL.because(
                 "a store node's disk is full, or it has as many objects as its heap can list;"
-                        + " drop tables or add space, and check that a builder runs");
+                        + " drop tables and purge them, or add space, and check that a builder runs");
     }
 
     /** A write that settles during the measurement may be missed by it, so it stays counted as claimed. */
@@ -55,10 +55,11 @@ final class DiskSpace {
 
     /** Never blocks. Each claim is followed by {@link #settle}, however the write ends. */
     void claim(long bytes, Purpose purpose) {
-        if (purpose == Purpose.PROMPT_PUT && objects.getAsInt() >= mostObjects) {
+        if ((purpose == Purpose.PROMPT_PUT && objects.getAsInt() >= mostObjects)
+                || (purpose == Purpose.RELOCATION && objects.getAsInt() >= mostObjects + mostObjects / 8)) {
             throw full();
         }
-        long limit = claimableBytes - reserveBytes * purpose.sixteenthsLeft / 16 - bytes;
+        long limit = claimableBytes - reserveBytes * purpose.sixtyFourthsLeft / 64 - bytes;
         if (claimedBytes.getAndUpdate(claimed -> claimed > limit ? claimed : claimed + bytes) > limit) {
             throw full();
         }

@@ -222,12 +222,13 @@ final class LaneServer implements AutoCloseable {
     }
 
     private void put(HttpServerRequest request, String name) {
+        Purpose purpose = Purpose.put(lane, request.getParam(Wire.RELIEF));
         if (contentLength(request) <= new Seal(name, Stored.MAX_SMALL_BYTES, 0, 0).sealedBytes()) {
             request.body()
                     .onSuccess(body -> guarded(
                             request,
                             () -> node.objects
-                                    .saveSmall(name, Wire.view(body), Purpose.put(lane), old -> true)
+                                    .saveSmall(name, Wire.view(body), purpose, old -> true)
                                     .whenComplete((done, failure) -> finish(request, failure))));
             return;
         }
@@ -247,7 +248,7 @@ final class LaneServer implements AutoCloseable {
                 }
                 loops.cancelTimer(timer);
                 try (body) {
-                    node.objects.saveLarge(name, body, Purpose.put(lane), old -> true);
+                    node.objects.saveLarge(name, body, purpose, old -> true);
                 }
                 finish(request, null);
             }));

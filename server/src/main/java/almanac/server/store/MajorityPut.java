@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.ObjectStore.Relief;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ final class MajorityPut {
 
     private final Line line;
     private final Lane lane;
+    private final @Nullable Relief relief;
     private final String name;
     private final byte[] prefix;
     private final int length;
@@ -52,9 +54,10 @@ final class MajorityPut {
     private int saved;
     private @Nullable Throwable failure;
 
-    MajorityPut(Line line, Lane lane, Placement placement, String name, byte[] content) {
+    MajorityPut(Line line, Lane lane, @Nullable Relief relief, Placement placement, String name, byte[] content) {
         this.line = line;
         this.lane = lane;
+        this.relief = relief;
         this.name = name;
         this.prefix = Seal.prefixOf(name, content, System.currentTimeMillis());
         this.content = content;
@@ -67,7 +70,12 @@ final class MajorityPut {
         startNanos = System.nanoTime();
         Replica first =
                 holders.stream().filter(holder -> !isBehind(holder)).findFirst().orElse(null);
-        if (lane == Lane.PROMPT || length <= Stored.MAX_SMALL_BYTES || majority == 1 || first == null) {
+        // A pull is a plain bulk put, which a full node refuses.
+        if (lane == Lane.PROMPT
+                || relief != null
+                || length <= Stored.MAX_SMALL_BYTES
+                || majority == 1
+                || first == null) {
             sendToTheRest(null);
         } else {
             LongPredicate patience = patience(first).or(_ -> first.silentMillis() > FIRST_HOLDERS_SILENCE_MILLIS);
@@ -130,7 +138,8 @@ final class MajorityPut {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.because(name + " is left to repair"));
         }
         sentContent.add(holder);
-        return line.put(holder.node(), name, prefix, content, patience(holder));
+        String target = relief == null ? name : name + "?" + Wire.RELIEF + "=" + relief;
+        return line.put(holder.node(), target, prefix, content, patience(holder));
     }
 
     private LongPredicate patience(Replica holder) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The store nodes of a cluster, as one {@link ObjectStore}. No call blocks. Futures complete on the store's own
@@ -56,16 +57,26 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
 
     @Override
     public CompletableFuture<Void> put(String name, byte[] content, Lane lane) {
-        ObjectRules.checkRange(name, 0, content.length);
-        return placement.others().putsMayStart().thenCompose(_ -> putNow(name, content, lane));
+        return put(name, content, lane, null);
     }
 
-    private CompletableFuture<Void> putNow(String name, byte[] content, Lane lane) {
+    @Override
+    public CompletableFuture<Void> putToFreeRoom(String name, byte[] content, Relief relief) {
+        return put(name, content, Lane.BULK, relief);
+    }
+
+    private CompletableFuture<Void> put(String name, byte[] content, Lane lane, @Nullable Relief relief) {
+        ObjectRules.checkRange(name, 0, content.length);
+        return placement.others().putsMayStart().thenCompose(_ -> putNow(name, content, lane, relief));
+    }
+
+    private CompletableFuture<Void> putNow(String name, byte[] content, Lane lane, @Nullable Relief relief) {
         Line line = lane == Lane.PROMPT ? promptPuts : nextTransferLine();
         // Checksums of a small object take microseconds, less than a change of thread.
         boolean here = lane == Lane.PROMPT || content.length <= Stored.MAX_SMALL_BYTES;
         return Threads.submit(
-                        here ? Runnable::run : sealers, () -> new MajorityPut(line, lane, placement, name, content))
+                        here ? Runnable::run : sealers,
+                        () -> new MajorityPut(line, lane, relief, placement, name, content))
                 .thenCompose(put -> here ? put.start() : largePuts.take(put::start));
     }
 

@@ -98,7 +98,7 @@ final class Upkeep {
             if (objects.catalog().isCurrent(record)) {
                 Wire.Answer answer = reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
                 if (answer.found() == Wire.Found.YES) {
-                    moves.add(objects.saveSmall(name, answer.bytes(), Purpose.RECOVERY, record::equals));
+                    moves.add(objects.saveSmall(name, answer.bytes(), Purpose.LOG_COMPACTION, record::equals));
                 }
             }
             if (moves.size() == MAX_MOVES_IN_FLIGHT) {

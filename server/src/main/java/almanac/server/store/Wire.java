@@ -24,6 +24,8 @@ final class Wire {
     static final String LAG = "/store/1/lag";
     /** Followed by a name. The body of a PUT, and of the answer to a GET, is the sealed object. */
     static final String OBJECT = "/store/1/object/";
+    /** The parameter of a put that names its {@link almanac.engine.port.ObjectStore.Relief}. */
+    static final String RELIEF = "relief";
 
     static final int MAX_PAGE = 4096;
     static final int MAX_READ_BYTES = 4 << 20;

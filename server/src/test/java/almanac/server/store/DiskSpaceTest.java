@@ -25,6 +25,12 @@ class DiskSpaceTest {
         assertThatThrownBy(() -> space.claim(1, Purpose.PROMPT_PUT)).hasMessageContaining("as its heap can list");
         space.claim(1, Purpose.BULK_PUT);
         space.claim(1, Purpose.RECOVERY);
+        space.claim(1, Purpose.RELOCATION);
+
+        objects.set(260_000);
+        assertThatThrownBy(() -> space.claim(1, Purpose.RELOCATION)).hasMessageContaining("as its heap can list");
+        space.claim(1, Purpose.REWRITE);
+        space.claim(1, Purpose.REMOVAL);
 
         objects.set(1000);
         assertThat(space.hasRoomForUploads()).isTrue();

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
@@ -260,6 +261,29 @@ class StoreDiskFaultTest extends StoreScenario {
         await("uploads are welcome", () -> cluster.client().hasRoomForUploads());
         putSome("after");
         assertAllReadable();
+    }
+
+    @Test
+    void aFullDiskKeepsRoomForEachKindOfPutThatFreesSome() {
+        start(1, Map.of("store_capacity_bytes", "" + (16 << 20)));
+        fill("bulk", LARGE, BULK, new ArrayList<>());
+        fill("prompt", 50_000, PROMPT, new ArrayList<>());
+        fill("last", 4000, PROMPT, new ArrayList<>());
+
+        for (Relief relief : Relief.values()) {
+            List<String> names = new ArrayList<>();
+            assertThatThrownBy(() -> {
+                        while (names.size() < 1000) {
+                            String name = "relief/" + relief.ordinal() + "-" + names.size();
+                            cluster.client()
+                                    .putToFreeRoom(name, new byte[4000], relief)
+                                    .join();
+                            names.add(name);
+                        }
+                    })
+                    .hasMessageContaining("disk is full");
+            assertThat(names).as(relief.name()).hasSizeGreaterThan(4);
+        }
     }
 
     @Test
