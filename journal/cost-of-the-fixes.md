@@ -1,7 +1,13 @@
 # What the fixes cost the main job
 
 A model ran `bin/almanac bench replace --copies-dir /dev/shm --sample 20k` on 473963f and a9c1a09 in turn, three times each, on an idle machine with 32 cores. No answer was wrong.
-[docs/performance.md](../docs/performance.md#the-main-job) has the runs: the median rose from 11.6 s to 13.8 s.
+It did so again for two later commits. [docs/performance.md](../docs/performance.md#the-main-job) has the last runs.
+
+| Commit | Live, s | 473963f beside it | Outside the guards |
+|---|---|---|---|
+| a9c1a09 | 13.8, 13.6, 14.5 | 21.7, 11.6, 10.6 | One, with edits at 108 ms |
+| 881af296, on a contended host | 15.1, 13.6, 15.3 | 13.4, 13.1, and one that hit the time limit | Two |
+| b00159a0, with the workspace's leases | 14.0, 13.8, 13.7 | 20.9, 11.9, 10.6 | None |
 
 The time before the last byte rose from about 8 s to 11.5. SHA-256 over the one stream is the likely cause, and escape analysis is now off too. Neither was timed alone, and nothing was tuned.
 

@@ -1,6 +1,6 @@
 # A late retry deleted a tenant that was made since, or brought a deleted one back
 
-Names: the second and third cases of core3-6
+Names: the second and third cases of core3-6; try9-1, try9-3
 State: fixed
 
 ## Who found it
@@ -19,10 +19,13 @@ Only a deletion that found its tenant left its key behind.
 
 `TenantKeys` keeps the keys of a name's latest 100 makings and missed deletions, as long as other keys last. A key that was used for the other of the two requests gets 422.
 
+The first version also kept the keys of makings that found the tenant. A tester showed that jobs which each make sure of their tenant then got 503 from their swaps on one record (try9-1), and pushed a missed
+deletion's key out of the list (try9-3). Such makings save nothing again, which leaves [their retries open](admins-retry-in-the-next-tenant.md).
+
 ## Cost
 
-A making that carries a key takes a swap even if the tenant exists, and each such name keeps one more record in the map.
+A tenant that is made under a key keeps one more record in the map.
 
 ## Test
 
-`RemadeTenantsTest.retriedDeletionThatFoundNoTenantSparesOneMadeSince` and `retriedMakingBringsNoDeletedTenantBack`.
+`RemadeTenantsTest.retriedDeletionThatFoundNoTenantSparesOneMadeSince`, `jobsThatMakeSureOfTheirTenantAtOnceAllSucceed` and `retriedMakingBringsNoDeletedTenantBack`.

@@ -3,6 +3,11 @@ package almanac.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.reference.KnownBug;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -36,7 +41,9 @@ class RemadeTenantsTest extends ApiContract {
         String later = tenant + "-later";
         Http keyed = admin.with("Idempotency-Key", "delete");
         assertThat(keyed.delete(later).status()).isEqualTo(404);
-        admin.put(later, "").ok();
+        for (int job = 0; job < 110; job++) {
+            admin.with("Idempotency-Key", "job " + job).put(later, "").ok();
+        }
 
         assertThat(keyed.delete(later).status()).isEqualTo(404);
         admin.get(later).ok();
@@ -44,6 +51,7 @@ class RemadeTenantsTest extends ApiContract {
 
     @Test
     void retriedMakingBringsNoDeletedTenantBack() {
+        admin.delete(tenant).ok();
         Http keyed = admin.with("Idempotency-Key", "make");
         keyed.put(tenant, "").ok();
         admin.delete(tenant).ok();
@@ -51,6 +59,43 @@ class RemadeTenantsTest extends ApiContract {
         keyed.put(tenant, "").ok();
         assertThat(admin.get(tenant).status()).isEqualTo(404);
         assertThat(keyed.delete(tenant).status()).isEqualTo(422);
+    }
+
+    @Test
+    void jobsThatMakeSureOfTheirTenantAtOnceAllSucceed() {
+        try (ExecutorService jobs = Executors.newFixedThreadPool(40)) {
+            List<CompletableFuture<Integer>> statuses = IntStream.range(0, 200)
+                    .mapToObj(job -> CompletableFuture.supplyAsync(
+                            () -> admin.with("Idempotency-Key", "job " + job)
+                                    .put(tenant, "")
+                                    .status(),
+                            jobs))
+                    .toList();
+
+            assertThat(statuses).map(CompletableFuture::join).containsOnly(200);
+        }
+    }
+
+    @Test
+    @KnownBug("core3-6")
+    void retriedMakingThatFoundItsTenantBringsNoDeletedOneBack() {
+        Http keyed = admin.with("Idempotency-Key", "make");
+        keyed.put(tenant, "").ok();
+        admin.delete(tenant).ok();
+
+        keyed.put(tenant, "").ok();
+        assertThat(admin.get(tenant).status()).isEqualTo(404);
+    }
+
+    @Test
+    @KnownBug("try9-2")
+    void changeOfLimitsThatFoundNoTenantIsRefusedAgain() {
+        String later = tenant + "-later";
+        Http keyed = admin.with("Idempotency-Key", "limits");
+        keyed.patch(later, "{'tables':1}");
+        admin.put(later, "").ok();
+
+        assertThat(keyed.patch(later, "{'tables':1}").status()).isEqualTo(404);
     }
 
     @Test

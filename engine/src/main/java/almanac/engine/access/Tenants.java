@@ -24,7 +24,7 @@ public final class Tenants {
         this.node = node;
     }
 
-    /** A retry under the same key changes nothing. */
+    /** The retry of the request that made it changes nothing. One that finds the tenant saves nothing, not even its key. */
     public void create(String tenant, Caller caller) {
         TableName.check("tenant", tenant);
         long key = TenantKeys.hashOf(caller);
@@ -45,11 +45,9 @@ public final class Tenants {
             }
             if (was == null || was.state() == Tenant.State.DELETED) {
                 transaction.replace(record, new Tenant(node.scheduler().wallMillis(), Tenant.State.LIVE, deletions));
-            } else if (caller.isKeyOwn()) {
-                transaction.require(record.unchanged());
-            }
-            if (caller.isKeyOwn()) {
-                TenantKeys.remember(catalog, tenant, key, MADE, transaction);
+                if (caller.isKeyOwn()) {
+                    TenantKeys.remember(catalog, tenant, key, MADE, transaction);
+                }
             }
         });
     }
