@@ -12,6 +12,8 @@ import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import almanac.format.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -82,7 +84,7 @@ record Round(
 
     /** Whether it has a partition for each entry, so that more would not help. */
     boolean isFinest(Settings.Sizes sizes) {
-        return partitionBits(sizes) >= Slice.bitsToSplit(walkedRows(), 1);
+        return partitionBits(sizes) >= finestBits();
     }
 
     /** What a partition may have to write. Where the rows are known to be wide, all partitions come near it. */
@@ -104,14 +106,28 @@ record Round(
         return new Round(table, replacement, soFar.withoutRuns(place), runs, named, corrects, leastBits);
     }
 
-    /** Throws {@link TooWideException} once it has more than {@code mostBytes} to write, or a slice has too much to read. Tasks only. */
+    /**
+     * Throws {@link TooWideException} once it has more than {@code mostBytes} to write. A slice that has too much to read is
+     * halved, since a later round may be the committer's last. A first round throws then too, and is left to a builder that
+     * shares it out more finely. Tasks only.
+     */
     Met meet(Node node, Batches batches, int index, long mostBytes) {
         Slice partition = new Slice(partitionBits(node.sizes()), index);
         Listing listing = new Listing(soFar.report(), node.sizes().sliceBytes(), partition);
         Meetings meetings = new Meetings(table, replacement, soFar, listing, corrects);
         long keys = 0;
-        for (Slice slice : partition.split(sliceBits(node.sizes()))) {
-            Batch batch = read(batches, slice, isFinest(node.sizes()) ? _ -> {} : Batches.limitOfSlice());
+        Deque<Slice> slices = new ArrayDeque<>(partition.split(sliceBits(node.sizes())));
+        for (Slice slice = slices.poll(); slice != null; slice = slices.poll()) {
+            Batch batch;
+            try {
+                batch = read(batches, slice, slice.bits() < finestBits() ? Batches.limitOfSlice() : _ -> {});
+            } catch (TooWideException e) {
+                if (soFar.rounds() == 0) {
+                    throw e;
+                }
+                slice.split(slice.bits() + 1).reversed().forEach(slices::push);
+                continue;
+            }
             keys += batch.keys.count();
             batches.feed(batch, ready -> meetings.hold(ready) <= mostBytes);
             if (meetings.bytes() > mostBytes) {
@@ -176,6 +192,10 @@ record Round(
                 .map(Layer::files)
                 .mapToLong(files -> files.bytes() / Math.max(1, files.rows()) * Math.min(entries, files.rows()))
                 .sum();
+    }
+
+    private int finestBits() {
+        return Slice.bitsToSplit(walkedRows(), 1);
     }
 
     private int fewestBits() {
