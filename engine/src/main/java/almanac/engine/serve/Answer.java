@@ -9,11 +9,19 @@ public record Answer(long version, boolean stale, String copy, Schema schema, Ro
         return new Answer(version, stale, copy, schema, new Rows(bytes, rows.spans()));
     }
 
+    Answer withSchema(Schema equal) {
+        return new Answer(version, stale, copy, equal, rows);
+    }
+
     /**
      * About the memory that it holds. The columns' names may have been decoded for it alone, and its reply has them once more.
      */
     public long bytes() {
-        return rows.bytes().length + (long) Long.BYTES * rows.spans().length + 2 * namesBytes();
+        return rowsBytes() + 2 * namesBytes();
+    }
+
+    long rowsBytes() {
+        return rows.bytes().length + (long) Long.BYTES * rows.spans().length;
     }
 
     long namesBytes() {

@@ -10,6 +10,7 @@ import almanac.engine.access.Tenant;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.HeavyCalls;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,37 +62,59 @@ final class OtherCopies {
                 Limits.LIGHT_BYTES,
                 FIRST_BYTES + FIRST_BYTES_PER_KEY * lookup.keys().count());
         List<String> inOrder = new ArrayList<>(holders);
-        for (long untilMillis = endMillis; ; untilMillis = node.nowMillis() + Lookups.MAX_WAIT_MILLIS) {
-            Map.Entry<String, Relayed.Reply> first;
-            charge.awaitInTurn(room);
-            try {
-                first = race(inOrder, room, Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS), untilMillis);
-            } finally {
-                charge.giveBack(room);
+        long lastWaitMillis = Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS);
+        Relayed.Reply reply = light(inOrder, room, lastWaitMillis, endMillis);
+        if (reply != null
+                && reply.answer() == null
+                && room < Limits.LIGHT_BYTES
+                && lookup.keys().count() <= Lookups.LIGHT_KEYS) {
+            reply = allowance.roomy(() -> roomy(inOrder, lastWaitMillis));
+        }
+        if (reply == null) {
+            if (refusal != null) {
+                throw refusal;
             }
-            if (first == null) {
-                if (refusal != null) {
-                    throw refusal;
-                }
-                return null;
-            }
-            Answer light = first.getValue().answer();
-            if (light != null) {
-                charge.force(light.bytes());
-                return light;
-            }
-            inOrder.remove(first.getKey());
-            inOrder.addFirst(first.getKey());
-            if (room == Limits.LIGHT_BYTES || lookup.keys().count() > Lookups.LIGHT_KEYS) {
-                break;
-            }
-            room = Limits.LIGHT_BYTES;
+            return null;
+        }
+        Answer light = reply.answer();
+        if (light != null) {
+            return allowance.keep(lookup.table(), light, charge::force);
         }
         return allowance.alone(() -> inOrder.stream()
                 .map(this::heavy)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null));
+    }
+
+    /** The second try, which may have waited long for its turn. */
+    private Relayed.@Nullable Reply roomy(List<String> holders, long waitEndMillis) {
+        if (allowance.outOfReach.contains(lookup.table())) {
+            return null;
+        }
+        holders.sort(Comparator.comparing(holder -> !node.members().isLive(holder)));
+        long endMillis = node.nowMillis() + Lookups.MAX_WAIT_MILLIS;
+        Relayed.Reply reply = light(holders, Limits.LIGHT_BYTES, waitEndMillis, endMillis);
+        if (reply == null && refusal == null) {
+            allowance.outOfReach.add(lookup.table());
+        }
+        return reply;
+    }
+
+    /** Moves the copy that replied to the front. Null if none did. */
+    private Relayed.@Nullable Reply light(List<String> holders, int room, long waitEndMillis, long endMillis) {
+        charge.awaitInTurn(room);
+        try {
+            Map.Entry<String, Relayed.Reply> first = race(holders, room, waitEndMillis, endMillis);
+            if (first == null) {
+                return null;
+            }
+            holders.remove(first.getKey());
+            holders.addFirst(first.getKey());
+            return first.getValue();
+        } finally {
+            charge.giveBack(room);
+        }
     }
 
     /** The first copy that has the version, with its reply. */
@@ -149,9 +172,8 @@ final class OtherCopies {
             }
             Answer answer = reply.answer();
             if (answer != null) {
-                charge.force(answer.bytes());
                 allowance.measured(reply.neededBytes());
-                return answer;
+                return allowance.keep(lookup.table(), answer, charge::force);
             }
             if (reply.neededBytes() > SlicedLookup.MAX_BYTES) {
                 allowance.measured(reply.neededBytes());

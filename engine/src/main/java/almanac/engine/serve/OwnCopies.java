@@ -72,15 +72,15 @@ final class OwnCopies {
     Answer lookup(Lookups.Lookup lookup, long waitMillis, Allowance allowance) {
         Answer light = awaitLight(lookup.table(), lookup.keys(), lookup.minVersion(), waitMillis, Limits.LIGHT_BYTES);
         if (light != null) {
-            allowance.charge.add(light.bytes());
-            return light;
+            return allowance.keep(lookup.table(), light, allowance.charge::add);
         }
-        return allowance.alone(() ->
+        Answer heavy = allowance.alone(() ->
                 requireNonNull(heavy(lookup.table(), lookup.keys(), lookup.minVersion(), allowance.charge, bytes -> {
                     allowance.measured(bytes);
                     allowance.charge.await(bytes);
                     return true;
                 })));
+        return allowance.keep(lookup.table(), heavy, bytes -> allowance.charge.add(bytes - heavy.rowsBytes()));
     }
 
     private Relayed.Reply answer(Relayed lookup) {

@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -283,6 +284,65 @@ class BoundedUploadsTest {
                     .as("the committer's reads of the file")
                     .isNotEmpty()
                     .hasSizeLessThan(2 * wide);
+        });
+    }
+
+    @Test
+    void uploadEndsThoughAFewWideRowsArePatchedBeforeEachOfItsRounds() {
+        Scene.small(scene -> {
+            int wide = 16;
+            Function<String, String[]> file = text -> Stream.concat(
+                            Stream.of("id,a,b"),
+                            IntStream.range(0, 20_000)
+                                    .mapToObj(row -> "k" + row + ",1," + (row < wide ? text.repeat(800_000) : "")))
+                    .toArray(String[]::new);
+            scene.replace("", file.apply("x"));
+            Ask ask = scene.upload(TABLE, "", file.apply("y"));
+            Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+
+            CompletableFuture<UploadResult> upload = scene.front.serve(engine -> Scene.replace(engine, ask, body));
+            for (int round = 0; !upload.isDone(); round++) {
+                Map<String, String> cells = Map.of("a", "p" + round);
+                List<Batch.Step> patches = IntStream.range(0, wide)
+                        .mapToObj(row -> new Batch.Step(Edit.of(Edit.Op.PATCH, "k" + row, cells), null))
+                        .toList();
+                scene.send(scene.auditor.ask(scene.ledger, new Batch(patches)));
+            }
+
+            assertThat(scene.outside.await(upload).edits().rebased()).isEqualTo(wide);
+        });
+    }
+
+    @Test
+    void lookupsOfOneRequestShareTheirTablesColumnsAndTakeTurnsForMoreRoom() {
+        Scene.small(scene -> {
+            String names = IntStream.range(0, 400)
+                    .mapToObj(column -> column + "n".repeat(25))
+                    .collect(Collectors.joining(","));
+            long version =
+                    scene.replace("", "id," + names, "k" + ",1".repeat(400)).version();
+            Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k")), version, 2000);
+            for (Machine machine : scene.cluster.machines) {
+                try (Charge charge = machine.engine.budget().open("acme")) {
+                    charge.add(Machine.BUDGET_BYTES - Machine.BUDGET_BYTES / 16 - (16 << 20));
+                    long before = charge.bytes();
+                    Allowance allowance = new Allowance(machine.engine.node().scheduler(), charge);
+
+                    List<CompletableFuture<Answer>> asked = Stream.generate(() ->
+                                    machine.serve(engine -> engine.lookups().lookup(lookup, allowance)))
+                            .limit(200)
+                            .toList();
+
+                    List<Answer> answers =
+                            asked.stream().map(scene.outside::await).toList();
+                    assertThat(answers).allMatch(answer -> answer.rows().found(0));
+                    assertThat(answers)
+                            .extracting(Answer::schema)
+                            .allSatisfy(schema ->
+                                    assertThat(schema).isSameAs(answers.getFirst().schema()));
+                    assertThat(charge.bytes() - before).isBetween((long) names.length(), 40L * names.length());
+                }
+            }
         });
     }
 

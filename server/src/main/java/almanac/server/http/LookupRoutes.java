@@ -85,10 +85,8 @@ final class LookupRoutes {
         Answer here = engine.lookups().tryHere(table, possible, minVersion);
         if (here != null) {
             // Less than this is covered by the request's charge, or by that for its JSON.
-            if (here.bytes() > Exchange.REQUEST_BYTES / 8) {
-                exchange.charge().add(here.bytes());
-            }
-            return completedFuture(here);
+            boolean isCovered = here.bytes() <= Exchange.REQUEST_BYTES / 8;
+            return completedFuture(isCovered ? here : allowance.get().keep(table, here, exchange.charge()::add));
         }
         Problem absent = engine.lookups().tryAbsent(table, keys.count(), minVersion);
         if (absent != null) {
