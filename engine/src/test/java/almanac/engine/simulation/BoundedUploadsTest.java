@@ -338,8 +338,8 @@ class BoundedUploadsTest {
                     assertThat(answers).allMatch(answer -> answer.rows().found(0));
                     assertThat(answers)
                             .extracting(Answer::schema)
-                            .allSatisfy(schema ->
-                                    assertThat(schema).isSameAs(answers.getFirst().schema()));
+                            .allSatisfy(schema -> assertThat(schema)
+                                    .isSameAs(answers.getFirst().schema()));
                     assertThat(charge.bytes() - before).isBetween((long) names.length(), 40L * names.length());
                 }
             }

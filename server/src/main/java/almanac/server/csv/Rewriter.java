@@ -122,22 +122,17 @@ final class Rewriter {
         }
     }
 
-    /** A shard's byte-order mark is no part of its header's first cell. */
+    /** A shard's byte-order mark is no part of its first cell, so it stays outside any quotes that the cell has or gets. */
     private void inPlainCell(byte next) {
-        if (next == '"' && syntax.quotes() && isBehindMark()) {
-            writeOpenCell();
-            atCellStart(next);
-        } else {
-            inCell(next);
-        }
-    }
-
-    private boolean isBehindMark() {
-        return cellIsFirst
-                && !afterBackslash
+        inCell(next);
+        if (cellIsFirst
                 && !cellNeedsQuotes
                 && reportLines != null
-                && reportLines.isJustBehindMark(cell, 0, cellBytes);
+                && reportLines.isJustBehindMark(cell, 0, cellBytes)) {
+            writeOpenCell();
+            cellIsFirst = false;
+            state = State.CELL_START;
+        }
     }
 
     private void inCell(byte next) {

@@ -281,6 +281,18 @@ class CsvLayoutsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"last\\, first", "\\\"last", "last\\\nfirst"})
+    void laterMarkIsNoticedBeforeACellWithEscapes(String cell) {
+        String top = "\uFEFF" + cell + ",v\n";
+        for (int pieceBytes : List.of(1, 1000)) {
+            assertThat(read((top + "a,1\n" + top + "b,2\n").getBytes(UTF_8), "escape=backslash", pieceBytes))
+                    .isEqualTo(read((top + "a,1\nb,2\n").getBytes(UTF_8), "escape=backslash", pieceBytes));
+            assertThat(refusal(() -> read(("k,v\na,1\n" + top).getBytes(UTF_8), "escape=backslash", pieceBytes)))
+                    .hasMessageContaining("starts with a byte-order mark");
+        }
+    }
+
     @Test
     void rowsFarBelowSuchAQuoteAreNotLeftOut() {
         String top = "\uFEFF\"item\n\",price\r\n";
