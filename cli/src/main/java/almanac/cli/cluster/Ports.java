@@ -25,7 +25,7 @@ public final class Ports {
     static final int MOST_ON_A_HOST = 200;
     static final String LOOPBACK = "127.0.0.1";
     private static final int CONNECT_MILLIS = 2000;
-    private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
+    static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
     private final String host;
     private final int first;
