@@ -214,15 +214,20 @@ export function typing() {
     assert.equal((await storedRows())[0], "web-1,theirs,gold");
   });
 
-  for (const answer of ["Save mine", "Keep theirs"]) {
-    it(`goes on with a value at its caret after a click on “${answer}”`, async () => {
+  for (const [answer, clickCount] of /** @type {const} */ ([
+    ["Save mine", 1],
+    ["Keep theirs", 1],
+    ["Save mine", 2],
+    ["Keep theirs", 2],
+  ])) {
+    it(`goes on with a value at its caret after ${clickCount} clicks on “${answer}”`, async () => {
       await openTable();
       await cell("core").first().dblclick();
       await colleagueSets("web-1", { team: "theirs" });
       const release = await holdBack(/\/row\?key=web-1&/);
       await press(..."ops", "Tab", ..."120", "ArrowLeft");
       release();
-      await button(answer).click();
+      await button(answer).click({ clickCount });
       await press(...".5", "Enter");
       await page.locator("td:not(.saving, .editing)", { hasText: /^12/ }).waitFor();
       assert.equal((await storedRow("web-1")).tier, "12.50");

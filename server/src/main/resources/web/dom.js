@@ -130,6 +130,8 @@ export function heading(title, ...actions) {
 export function ignoreStrayClicks() {
   keepToFirstTarget("click", "button, a, label", (second) => second !== null);
   keepToFirstTarget("mousedown", "[role=gridcell]", () => true);
+  // Nor may it take the focus from an editor that the dialog had covered, which would save half a value.
+  keepToFirstTarget("mousedown", "dialog", (second) => second === null);
 }
 
 /**
