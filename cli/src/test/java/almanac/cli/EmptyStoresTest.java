@@ -13,8 +13,14 @@ import almanac.client.Table;
 import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.node.RunningNode;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -178,6 +184,90 @@ class EmptyStoresTest {
         cluster.up();
         awaitSettled();
         assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void replacedDisksWithoutATagOrStandingAreRefusedToo() throws Exception {
+        start(3);
+        createPrices();
+        loseDisksInTurn();
+        putBackAtOnce();
+        for (NodeConfig store : threeStores()) {
+            // As release 0.2.0-preview left them.
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(disk(store), "{folder-*,settled,healing}")) {
+                for (Path file : files) {
+                    Files.delete(file);
+                }
+            }
+        }
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+    }
+
+    @Test
+    void replacedProcessRefusesAndLeavesItsSuccessorAlone() throws Exception {
+        start(3);
+        ClusterConfig config = cluster.config();
+        NodeConfig store = threeStores().getLast();
+        takeDisk(store, store.id());
+        cluster.up();
+        NodeConfig given = new NodeConfig(
+                store.id(),
+                store.roles(),
+                store.url(),
+                "given-up",
+                store.respPort(),
+                store.storePort(),
+                store.bulkPort(),
+                store.pointerPort(),
+                store.raftPort(),
+                store.zone(),
+                "127.0.0.2");
+        ClusterConfig old = new ClusterConfig(
+                config.folder(),
+                config.nodes().stream()
+                        .map(node -> node.equals(store) ? given : node)
+                        .toList(),
+                config.settings());
+        Files.createDirectories(old.folderOf(given));
+        Files.move(home.resolve(store.id()), disk(given));
+
+        try (RunningNode _ = RunningNode.start(old, store.id());
+                HttpClient http = HttpClient.newHttpClient()) {
+            Installation.await(
+                    "the old process refuses",
+                    () -> health(http, given).body().contains("Another process answers under this store node's name"));
+            assertThat(health(http, store).statusCode()).isEqualTo(200);
+            cluster.kill(threeStores().getFirst().id());
+            assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+        }
+    }
+
+    @Test
+    void forcedOlderMapTakesTheFoldersThatWereEnrolledSince(@TempDir Path other) throws Exception {
+        start(3);
+        Table prices = createPrices();
+        NodeConfig rest = cluster.config().nodes().getFirst();
+        Path pointer = cluster.config().folderOf(rest).resolve("pointer");
+        cluster.kill(rest.id());
+        FrozenFormatsTest.copy(pointer, home.resolve("older"));
+        cluster.up();
+        loseDisksInTurn();
+        cluster.killAll();
+        Files.move(pointer, home.resolve("lost"));
+        Files.move(home.resolve("older"), pointer);
+        Installation.in(other)
+                .ok("cluster force --cluster %s --id %s --accept-data-loss"
+                        .formatted(cluster.config().folder().resolve("cluster.json"), rest.id()));
+
+        cluster.up();
+        prices.put("b", Map.of("price", "2"));
+        assertThat(prices.get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    private static HttpResponse<String> health(HttpClient http, NodeConfig node) throws Exception {
+        URI url = URI.create("http://%s:%d/health".formatted(node.listenHost(), node.url().getPort()));
+        return http.send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
     }
 
     private String forceFirstStore() {

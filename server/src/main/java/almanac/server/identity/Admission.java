@@ -30,7 +30,7 @@ public final class Admission {
     private final Path folder;
     private final Witness witness;
     private final StoreNodeMarks store;
-    /** For a folder without a tag. It is saved once the map has it. */
+    /** For a folder without a tag. */
     private final FolderTag freshTag = FolderTag.random();
 
     private volatile Standing standing;
@@ -107,19 +107,22 @@ public final class Admission {
     private void enrol(Point point, Node node, StoreService service) {
         Catalog catalog = node.catalog();
         FolderTag own = Objects.requireNonNullElse(tag, freshTag);
+        // Saved first, so that a crash can't make the folder look replaced. But that ends a forced one's privilege.
+        boolean forced = isForced(standing, tag);
+        if (!forced) {
+            keep(own);
+        }
         inTask(node, catalog::sync);
         FolderTag last = catalog.get(FolderTag.FAMILY, self);
-        if (last != null && !last.equals(own) && !isForced(standing, tag)) {
-            Roll roll = callRoll(point, catalog);
+        if (last != null && !last.equals(own) && !forced) {
             try {
-                roll.requireRoomForAnEmptyNode();
+                callRoll(point, catalog).requireRoomForAnEmptyNode();
+                requireOwnName(own, askPeersWhoHasThisName());
             } catch (RuntimeException e) {
                 refusal = e instanceof Refusal ? e.getMessage() : null;
                 throw e;
             }
-            if (roll.isPastFirstStart()) {
-                change(standing, Standing.HEALING);
-            }
+            change(standing, Standing.HEALING);
         }
         refusal = null;
         // What it has compared itself with so far may have been as empty or old as this.
@@ -131,12 +134,41 @@ public final class Admission {
                         transaction.replace(catalog.read(FolderTag.FAMILY, self), own);
                     }
                 }));
-        try {
-            own.saveIn(folder);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        keep(own);
+    }
+
+    private void keep(FolderTag own) {
+        if (tag == null) {
+            try {
+                own.saveIn(folder);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            tag = own;
         }
-        tag = own;
+    }
+
+    /** This node can't tell by calling itself, since a machine that was given up may still resolve its name to itself. */
+    private List<Testimony> askPeersWhoHasThisName() {
+        List<CompletableFuture<@Nullable Testimony>> answers = store.nodes().stream()
+                .filter(peer -> !peer.id().equals(self))
+                .map(peer -> store.witnesses().askThrough(peer, self).exceptionally(_ -> null))
+                .toList();
+        return answers.stream()
+                .map(CompletableFuture::join)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Two processes of one name would otherwise take the map's record from each other for ever. */
+    private static void requireOwnName(FolderTag own, List<Testimony> reached) {
+        if (reached.isEmpty()) {
+            throw ErrorCode.UNAVAILABLE.because("No other store node reaches this one at its url.");
+        }
+        if (!reached.stream().allMatch(word -> own.equals(word.tag()))) {
+            throw new Refusal(
+                    "Another process answers under this store node's name, with another folder. Stop the one that was replaced");
+        }
     }
 
     private static void inTask(Node node, Runnable work) {
@@ -217,7 +249,9 @@ public final class Admission {
         }
 
         boolean isPastFirstStart() {
-            return answers.values().stream().anyMatch(word -> !isForeign(word) && word.standing() != Standing.NEW);
+            // The folders of earlier releases have no standing, so only the map tells that others have come after them.
+            return answers.values().stream().anyMatch(word -> !isForeign(word) && word.standing() != Standing.NEW)
+                    || answers.entrySet().stream().anyMatch(answer -> isReplaced(answer.getKey(), answer.getValue()));
         }
 
         boolean holdsEveryObject() {
@@ -227,7 +261,7 @@ public final class Admission {
         boolean areAllEnrolled() {
             return nodes.stream().map(NodeConfig::id).allMatch(id -> {
                 Testimony word = answers.get(id);
-                return word != null && word.seen() != null && word.tag() != null && !isReplaced(id, word);
+                return word != null && word.seen() != null && word.tag() != null && word.tag().equals(lastUsed.apply(id));
             });
         }
 

@@ -1,12 +1,19 @@
 package almanac.server.identity;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import almanac.engine.Role;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.NodeConfig;
 import almanac.server.identity.Point.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +23,21 @@ import org.jspecify.annotations.Nullable;
  */
 public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, Supplier<List<NodeConfig>> nodes) {
     /**
-     * Blocks, and returns the points that have been seen. Throws a {@link Refusal}, or {@code UNAVAILABLE} while the store
+     * @param seen the points that have been seen
+     * @param outdated the keys of records that the map must start without
+     */
+    public record Findings(List<Point> seen, Set<String> outdated) {
+        public static final Findings NONE = new Findings(List.of(), Set.of());
+    }
+
+    /**
+     * Blocks. Throws a {@link Refusal}, or {@code UNAVAILABLE} while the store
      * can't be asked.
      *
      * @param forced whether the operator has agreed to lose later swaps of the same line
      * @param shown a point that some node showed earlier
      */
-    public List<Point> approve(Changes map, boolean forced, @Nullable Point shown) {
+    public Findings approve(Changes map, boolean forced, @Nullable Point shown) {
         List<Testimony> ofStore = marks.read().join();
         List<Testimony> all = new ArrayList<>(ofStore);
         all.addAll(witnesses.askAll(nodes.get()).join());
@@ -31,7 +46,27 @@ public record Inquest(StoreMarks marks, ObjectStore store, Witnesses witnesses, 
         if (isUnmarked(ofStore)) {
             Adoption.check(map, store, ofStore);
         }
-        return all.stream().map(Testimony::seen).filter(Objects::nonNull).toList();
+        return new Findings(
+                all.stream().map(Testimony::seen).filter(Objects::nonNull).toList(),
+                forced ? outdatedFolders(Point.of(map)) : Set.of());
+    }
+
+    /** A map can't tell that a folder is old which has seen later swaps than it has: one of them may have enrolled it. */
+    private Set<String> outdatedFolders(@Nullable Point map) {
+        if (map == null) {
+            return Set.of();
+        }
+        Map<String, CompletableFuture<List<Testimony>>> answers = nodes.get().stream()
+                .filter(node -> node.has(Role.STORE))
+                .collect(toMap(node -> FolderTag.FAMILY.key(node.id()), node -> witnesses.askAll(List.of(node))));
+        return answers.entrySet().stream()
+                .filter(answer -> answer.getValue().join().stream()
+                        .map(Testimony::seen)
+                        .filter(Objects::nonNull)
+                        .map(map::judge)
+                        .anyMatch(verdict -> verdict == Verdict.BEHIND || verdict == Verdict.FORKED))
+                .map(Map.Entry::getKey)
+                .collect(toSet());
     }
 
     static boolean isUnmarked(List<Testimony> ofStore) {

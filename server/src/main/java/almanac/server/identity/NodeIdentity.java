@@ -1,5 +1,6 @@
 package almanac.server.identity;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import almanac.engine.Cbor;
@@ -139,12 +140,26 @@ public final class NodeIdentity implements AutoCloseable {
         String verb = request.path().substring(Witnesses.PATH.length());
         Context loop = Vertx.currentContext();
         request.body()
-                .compose(body -> Future.fromCompletionStage(hear(verb, body.getBytes()), loop))
-                .onSuccess(_ -> request.response().end(Buffer.buffer(Cbor.encode(testimony()))))
+                .compose(body -> Future.fromCompletionStage(answer(verb, body.getBytes()), loop))
+                .onSuccess(word -> request.response().end(Buffer.buffer(Cbor.encode(word))))
                 .onFailure(_ -> request.response()
                         .setStatusCode(ErrorCode.UNAVAILABLE.status())
                         .end());
         return true;
+    }
+
+    private CompletableFuture<Testimony> answer(String verb, byte[] body) {
+        if (!verb.equals(Witnesses.RELAY)) {
+            return hear(verb, body).thenApply(_ -> testimony());
+        }
+        String id = new String(body, UTF_8);
+        List<NodeConfig> named =
+                inquest.nodes().get().stream().filter(node -> node.id().equals(id)).toList();
+        return inquest.witnesses()
+                .askAll(named)
+                .thenApply(words -> words.stream()
+                        .findAny()
+                        .orElseThrow(() -> ErrorCode.UNAVAILABLE.because("That node doesn't answer.")));
     }
 
     private CompletableFuture<?> hear(String verb, byte[] body) {

@@ -1,5 +1,7 @@
 package almanac.server.identity;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.Cbor;
 import almanac.server.config.NodeConfig;
@@ -31,6 +33,8 @@ public final class Witnesses {
     static final String SHOW = "show";
     /** The same, from a node to which the group has since given a lower revision of the same era. */
     static final String DISPUTE = "dispute";
+    /** Brings a node's id, and gets the answer of whoever has that name for the one who is called. */
+    static final String RELAY = "relay";
 
     private static final long ASK_MILLIS = 1000;
     /** A mark waits for a sync. */
@@ -72,13 +76,22 @@ public final class Witnesses {
     /** Null without an answer in time. Fails with a {@link Refusal} if the node can't work with this one. */
     CompletableFuture<@Nullable Testimony> call(NodeConfig node, String verb, @Nullable Point point) {
         long millis = verb.equals(MARK) || verb.equals(RENEW) ? MARK_MILLIS : ASK_MILLIS;
+        return send(node, verb, point == null ? new byte[0] : point.toBytes(), millis);
+    }
+
+    /** The same, for the word of the node that the peer reaches under that id. */
+    CompletableFuture<@Nullable Testimony> askThrough(NodeConfig peer, String id) {
+        return send(peer, RELAY, id.getBytes(UTF_8), 2 * ASK_MILLIS);
+    }
+
+    private CompletableFuture<@Nullable Testimony> send(NodeConfig node, String verb, byte[] body, long millis) {
         CompletableFuture<@Nullable Testimony> answer = new CompletableFuture<>();
         context.runOnContext(_ -> network.open(
                         client,
                         network.request(HttpMethod.POST, node.host(), node.url().getPort(), PATH + verb)
                                 .setTimeout(millis))
                 .compose(request -> request.exceptionHandler(_ -> {})
-                        .send(Buffer.buffer(point == null ? new byte[0] : point.toBytes()))
+                        .send(Buffer.buffer(body))
                         .compose(response -> read(node, response)))
                 .onComplete(result -> {
                     if (result.cause() instanceof Refusal refusal) {

@@ -4,6 +4,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.catalog.Identity;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
+import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
 import almanac.server.identity.Refusal;
@@ -48,9 +49,9 @@ final class EraGuard implements NodeIdentity.Member {
 
     /** The first image of the era that would follow that log. Empty if it may not begin, or not yet. */
     Optional<Image> nextEra(Image log, boolean forced, boolean mayLoseSwaps) {
-        List<Point> seen;
+        Inquest.Findings findings;
         try {
-            seen = approval.approve(log.map(), forced, shown);
+            findings = approval.approve(log.map(), forced, shown);
         } catch (Refusal | AlmanacException | CompletionException e) {
             Throwable cause = AlmanacException.unwrap(e);
             objection = cause instanceof Refusal ? cause.getMessage() : null;
@@ -65,7 +66,7 @@ final class EraGuard implements NodeIdentity.Member {
         Identity identity = end == null ? Identity.newLine(null, random::nextLong) : end.identity();
         long era = log.position().era();
         long revision = log.map().revision();
-        for (Point point : seen) {
+        for (Point point : findings.seen()) {
             if (forced && point.identity().isOfLine(identity)) {
                 era = Math.max(era, point.era().number());
                 revision = Math.max(revision, point.revision());
@@ -75,14 +76,14 @@ final class EraGuard implements NodeIdentity.Member {
         Position first = Position.firstOf(era + step, random.nextLong());
         Identity.Era next =
                 new Identity.Era(first.era(), first.groupId(), log.map().revision(), forced);
-        return Optional.of(new Image(first, with(identity.then(next), log.map(), revision + step)));
+        return Optional.of(new Image(first, with(identity.then(next), log.map(), findings.outdated(), revision + step)));
     }
 
     /** The new revision makes every mirror load the whole map, and so check it. */
-    private static Changes with(Identity identity, Changes map, long revision) {
+    private static Changes with(Identity identity, Changes map, Set<String> without, long revision) {
         String key = Identity.FAMILY.key("");
         List<Change> changes = new ArrayList<>(map.changes());
-        changes.removeIf(change -> change.key().equals(key));
+        changes.removeIf(change -> change.key().equals(key) || without.contains(change.key()));
         changes.add(new Change(key, revision, Identity.FAMILY.encoder().apply(identity)));
         return new Changes(revision, true, changes);
     }

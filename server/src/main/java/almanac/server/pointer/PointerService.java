@@ -4,6 +4,7 @@ import almanac.engine.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.Inquest;
 import almanac.server.identity.NodeIdentity;
 import almanac.server.identity.Point;
 import almanac.server.identity.Witness;
@@ -33,9 +34,9 @@ public final class PointerService implements AutoCloseable {
         GRPC_LOG.setLevel(Level.SEVERE);
     }
 
-    /** Decides on a cold start, as {@link almanac.server.identity.Inquest#approve} does. */
+    /** Decides on a cold start, as {@link Inquest#approve} does. */
     public interface Approval {
-        List<Point> approve(Changes map, boolean forced, @Nullable Point shown);
+        Inquest.Findings approve(Changes map, boolean forced, @Nullable Point shown);
     }
 
     private final EraGuard guard;

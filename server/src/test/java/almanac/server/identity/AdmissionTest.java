@@ -19,7 +19,7 @@ class AdmissionTest {
     private final History history = new History();
     private final Point own = history.begin(100);
 
-    /** Each letter is a node: empty, marked, healing, settled, forced, replaced since, of another cluster, or silent (?). Spaces part zones. */
+    /** Each letter is a node: empty, marked, healing, settled, forced, replaced since, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
     @ParameterizedTest
     @CsvSource({
         "e, admitted",
@@ -46,6 +46,10 @@ class AdmissionTest {
         "erhs, refused",
         "rrfs, admitted",
         "r??s, waits",
+        "uuu, refused",
+        "uuuu, refused",
+        "uus, admitted",
+        "uu?, waits",
         "eee sss, admitted",
         "eee ess, refused",
         "eee eee sss, admitted",
@@ -69,6 +73,7 @@ class AdmissionTest {
     private Admission.Roll roll(String store) {
         List<NodeConfig> nodes = new ArrayList<>();
         Map<String, Testimony> answers = new HashMap<>();
+        Map<String, FolderTag> lastUsed = new HashMap<>();
         int zone = 0;
         for (int i = 0; i < store.length(); i++) {
             char kind = store.charAt(i);
@@ -80,11 +85,15 @@ class AdmissionTest {
             nodes.add(new NodeConfig(
                             id, List.of(Role.STORE), URI.create("http://127.0.0.1:1"), id, null, 2, 3, null, null)
                     .in("zone-" + zone, null));
+            // An empty folder is judged before its node has a map.
+            if (kind != 'e') {
+                lastUsed.put(id, LAST_USED);
+            }
             if (kind != '?') {
                 answers.put(id, word(kind));
             }
         }
-        return new Admission.Roll(own, nodes, answers, _ -> LAST_USED);
+        return new Admission.Roll(own, nodes, answers, lastUsed::get);
     }
 
     private Testimony word(char kind) {
@@ -94,12 +103,12 @@ class AdmissionTest {
             default -> own;
         };
         Standing standing = switch (kind) {
-            case 'e', 'm' -> Standing.NEW;
+            case 'e', 'm', 'u' -> Standing.NEW;
             case 'h' -> Standing.HEALING;
             default -> Standing.SETTLED;
         };
         FolderTag tag = switch (kind) {
-            case 'e', 'f' -> null;
+            case 'e', 'f', 'u' -> null;
             case 'r' -> FolderTag.random();
             default -> LAST_USED;
         };

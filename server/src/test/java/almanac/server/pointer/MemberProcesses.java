@@ -2,6 +2,7 @@ package almanac.server.pointer;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.Inquest;
 import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
@@ -36,7 +37,7 @@ final class MemberProcesses implements AutoCloseable {
                 cluster.node(arguments[1]),
                 new PeerNetwork(cluster.secret()),
                 new Witness(cluster.folderOf(cluster.node(arguments[1]))),
-                (_, _, _) -> List.of());
+                (_, _, _) -> Inquest.Findings.NONE);
         System.in.readAllBytes();
         Runtime.getRuntime().halt(0);
     }

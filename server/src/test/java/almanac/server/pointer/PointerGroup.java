@@ -12,6 +12,7 @@ import almanac.engine.port.PointerStore.SwapResult;
 import almanac.engine.port.PointerStore.Update;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.Inquest;
 import almanac.server.identity.Witness;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
@@ -97,7 +98,7 @@ final class PointerGroup implements AutoCloseable {
 
     void start(int... members) {
         for (int member : members) {
-            start(member, (_, _, _) -> List.of());
+            start(member, (_, _, _) -> Inquest.Findings.NONE);
         }
     }
 
