@@ -1,6 +1,6 @@
 # Read errors that passed cost a dropped table its outcomes
 
-Names: long-read-errors
+Names: long-read-errors, try10-4
 State: fixed
 
 ## Who found it
@@ -19,12 +19,14 @@ A live table is salvaged only by a write that asks for it. A dropped one was sal
 
 A dropped table is salvaged only by a write that asks for it, makes the table anew, or purges it. The others get `table_damaged`.
 
+A model that tested this fix found a path that it had left (try10-4): the close of an upload that was open at the drop, which the cleaner sends by itself. Retries of saved edits then got 404, and a restore 410. Now an upload is closed over a loss only while its tenant is being deleted, and committed over one only if it began after the drop and makes the table anew.
+
 What remains: errors that last over a minute on every replica can't be told from a bad sector. A drop, an overwrite, or a write that makes a dropped table anew in that time still gives up what it can't read. The cleaner also deletes an unreadable pack whose claim has a segment, which holds all that a snapshot names.
 
 ## Cost
 
-A dropped table that is really damaged stays among the troubles, and keeps its files, until it is dropped again or made anew.
+A dropped table that is really damaged stays among the troubles, and keeps its files and open uploads, until it is dropped again or made anew.
 
 ## Test
 
-`DamagedTablesTest.droppedTableKeepsItsOutcomesThroughReadErrorsThatPass`, which failed before the fix, and `droppedTableWhoseSnapshotIsLostCanBeMadeAgain`.
+`DamagedTablesTest.droppedTableKeepsItsOutcomesThroughReadErrorsThatPass`, which failed before the fix, `droppedTableWhoseSnapshotIsLostCanBeMadeAgain` and `tenantCanBeDeletedWhoseDroppedTableIsLostAndHasAnUpload`.

@@ -1,5 +1,8 @@
 package almanac.engine.commit;
 
+import almanac.engine.access.Tenant;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Pointer;
 import almanac.engine.storage.Damage;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
@@ -38,15 +41,22 @@ final class Salvage {
      * Whether the write may go on over a loss in a table that is dropped. Upkeep, an edit or a restore may not: a disk's errors can
      * still pass, and the table then has its outcomes, and can be restored.
      */
-    static boolean mayClearDropped(Operation operation) {
+    static boolean mayClearDropped(Operation operation, Pointer dropped, Catalog catalog) {
         return switch (operation) {
-            case Operation.OpenUpload(Upload upload, SmallFile _) ->
-                !upload.isRestore()
-                        && !upload.options().dryRun()
-                        && upload.options().create();
-            case Operation.CreateTable _, Operation.CommitUpload _, Operation.CloseUpload _, Operation.Purge _ -> true;
+            case Operation.OpenUpload(Upload upload, SmallFile _) -> makesAnew(upload);
+            case Operation.CommitUpload commit ->
+                makesAnew(commit.upload()) && commit.upload().base() >= dropped.version();
+            // The deletion of a tenant closes a table's uploads before it can wipe it.
+            case Operation.CloseUpload close ->
+                catalog.get(Tenant.FAMILY, close.upload().table().tenant()) instanceof Tenant tenant
+                        && tenant.state() == Tenant.State.DELETING;
+            case Operation.CreateTable _, Operation.Purge _ -> true;
             default -> false;
         };
+    }
+
+    private static boolean makesAnew(Upload upload) {
+        return !upload.isRestore() && !upload.options().dryRun() && upload.options().create();
     }
 
     /**

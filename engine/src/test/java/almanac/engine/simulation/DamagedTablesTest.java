@@ -6,10 +6,12 @@ import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
+import almanac.engine.access.Tenant;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.commit.Edit;
 import almanac.engine.commit.Operation;
@@ -167,12 +169,13 @@ class DamagedTablesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"upkeep", "edit", "retry"})
+    @ValueSource(strings = {"upkeep", "edit", "retry", "close"})
     void droppedTableKeepsItsOutcomesThroughReadErrorsThatPass(String meanwhile) {
         Scene.largeForADay(scene -> {
             scene.replace("", file(20, "1"));
             Ask edit = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
             long version = scene.send(edit);
+            long upload = meanwhile.equals("close") ? openUpload(scene) : 0;
             scene.drop();
             scene.outside.sleep(100);
             scene.auditor.stop();
@@ -185,6 +188,7 @@ class DamagedTablesTest {
                     case "upkeep" ->
                         scene.call(engine ->
                                 new Writes(engine.node()).send(TABLE, new Operation.Relocate(Long.MAX_VALUE)));
+                    case "close" -> scene.call(engine -> engine.builder().log().abort(TABLE, upload));
                     case "edit" -> scene.put("k1", "a=3");
                     default -> scene.send(edit);
                 }
@@ -212,6 +216,34 @@ class DamagedTablesTest {
             scene.replace("", file(1, "9"));
             assertSound(scene, "k0,9");
         });
+    }
+
+    @Test
+    void tenantCanBeDeletedWhoseDroppedTableIsLostAndHasAnUpload() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(20, "1"));
+            openUpload(scene);
+            scene.drop();
+            scene.outside.sleep(100);
+            scene.auditor.stop();
+            FileRef snapshot = scene.front.engine.node().pointer(TABLE).get().snapshot();
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.objects.lose(snapshot);
+            restart(scene);
+
+            scene.call(engine -> {
+                engine.tenantRemoval().delete(TABLE.tenant(), new Caller("", "delete"));
+                return true;
+            });
+            assertThat(scene.cluster.pointers.get(Tenant.FAMILY, TABLE.tenant()).state())
+                    .isEqualTo(Tenant.State.DELETED);
+        });
+    }
+
+    private static long openUpload(Scene scene) {
+        Ask ask = scene.upload(TABLE, "", file(1, "7"));
+        return scene.call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+                .upload();
     }
 
     private static void afterLosing(Lost lost, Consumer<Scene> script) {
