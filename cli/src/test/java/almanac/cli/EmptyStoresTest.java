@@ -266,7 +266,8 @@ class EmptyStoresTest {
     }
 
     private static HttpResponse<String> health(HttpClient http, NodeConfig node) throws Exception {
-        URI url = URI.create("http://%s:%d/health".formatted(node.listenHost(), node.url().getPort()));
+        URI url = URI.create(
+                "http://%s:%d/health".formatted(node.listenHost(), node.url().getPort()));
         return http.send(HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.ofString());
     }
 

@@ -47,16 +47,20 @@ final class Salvage {
             case Operation.CommitUpload commit ->
                 makesAnew(commit.upload()) && commit.upload().base() >= dropped.version();
             // The deletion of a tenant closes a table's uploads before it can wipe it.
-            case Operation.CloseUpload close ->
-                catalog.get(Tenant.FAMILY, close.upload().table().tenant()) instanceof Tenant tenant
-                        && tenant.state() == Tenant.State.DELETING;
+            case Operation.CloseUpload close -> {
+                Tenant tenant =
+                        catalog.get(Tenant.FAMILY, close.upload().table().tenant());
+                yield tenant != null && tenant.state() == Tenant.State.DELETING;
+            }
             case Operation.CreateTable _, Operation.Purge _ -> true;
             default -> false;
         };
     }
 
     private static boolean makesAnew(Upload upload) {
-        return !upload.isRestore() && !upload.options().dryRun() && upload.options().create();
+        return !upload.isRestore()
+                && !upload.options().dryRun()
+                && upload.options().create();
     }
 
     /**

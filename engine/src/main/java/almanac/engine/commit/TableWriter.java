@@ -267,7 +267,8 @@ final class TableWriter {
         }
         if (!waiting.asksForSalvage()
                 && (loss.pointer().get().exists()
-                        || !Salvage.mayClearDropped(waiting.write().operation(), loss.pointer().get(), node.catalog()))) {
+                        || !Salvage.mayClearDropped(
+                                waiting.write().operation(), loss.pointer().get(), node.catalog()))) {
             throw Damage.error();
         }
         Table known = loss.table() == null

@@ -261,7 +261,10 @@ public final class Admission {
         boolean areAllEnrolled() {
             return nodes.stream().map(NodeConfig::id).allMatch(id -> {
                 Testimony word = answers.get(id);
-                return word != null && word.seen() != null && word.tag() != null && word.tag().equals(lastUsed.apply(id));
+                return word != null
+                        && word.seen() != null
+                        && word.tag() != null
+                        && word.tag().equals(lastUsed.apply(id));
             });
         }
 

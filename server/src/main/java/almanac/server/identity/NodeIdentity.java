@@ -153,8 +153,9 @@ public final class NodeIdentity implements AutoCloseable {
             return hear(verb, body).thenApply(_ -> testimony());
         }
         String id = new String(body, UTF_8);
-        List<NodeConfig> named =
-                inquest.nodes().get().stream().filter(node -> node.id().equals(id)).toList();
+        List<NodeConfig> named = inquest.nodes().get().stream()
+                .filter(node -> node.id().equals(id))
+                .toList();
         return inquest.witnesses()
                 .askAll(named)
                 .thenApply(words -> words.stream()

@@ -76,7 +76,8 @@ final class EraGuard implements NodeIdentity.Member {
         Position first = Position.firstOf(era + step, random.nextLong());
         Identity.Era next =
                 new Identity.Era(first.era(), first.groupId(), log.map().revision(), forced);
-        return Optional.of(new Image(first, with(identity.then(next), log.map(), findings.outdated(), revision + step)));
+        return Optional.of(
+                new Image(first, with(identity.then(next), log.map(), findings.outdated(), revision + step)));
     }
 
     /** The new revision makes every mirror load the whole map, and so check it. */
