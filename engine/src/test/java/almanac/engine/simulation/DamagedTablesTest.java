@@ -221,6 +221,10 @@ class DamagedTablesTest {
     @Test
     void tenantCanBeDeletedWhoseDroppedTableIsLostAndHasAnUpload() {
         Scene.largeForADay(scene -> {
+            scene.call(engine -> {
+                Scene.makeTenant(engine, TABLE.tenant());
+                return true;
+            });
             scene.replace("", file(20, "1"));
             openUpload(scene);
             scene.drop();
