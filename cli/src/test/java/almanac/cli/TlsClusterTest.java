@@ -10,9 +10,11 @@ import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Authorities;
 import almanac.client.ClientOptions;
+import almanac.client.Csv;
 import almanac.client.Lookups;
 import almanac.client.TableName;
 import almanac.client.UnavailableException;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
@@ -100,6 +102,43 @@ class TlsClusterTest {
         }
     }
 
+    @Test
+    @KnownBug("try12-1")
+    void respClientThatClosesItsSideGetsEveryReply(@TempDir Path home) throws Exception {
+        Installation.in(home)
+                .ok("cluster init --tls --dir data --port " + Ports.findFree()
+                        + " 127.0.0.1=pointer,store,commit,build,serve");
+        LocalCluster cluster = LocalCluster.open(home.resolve("data"));
+        ClusterConfig config = cluster.config();
+        NodeConfig node = config.nodes().getFirst();
+        PointerService.format(config, node);
+        try {
+            cluster.up();
+            SSLContext trust = Authorities.in(TlsFiles.authoritiesOf(config));
+            // The replies are more than a socket holds, so some are unwritten when the client's close arrives.
+            String note = "x".repeat(200_000);
+            try (Almanac almanac = connect(node.url(), config, trust)) {
+                almanac.createTenant("acme");
+                almanac.table(PRICES).replace(Csv.of("sku,note\na," + note + "\n"));
+                assertThat(almanac.table(PRICES).get("a", 1).row()).isPresent();
+            }
+            Installation.await("the RESP port", () -> isListening(node.host(), node.respPort()));
+            try (Socket socket = trust.getSocketFactory().createSocket(node.host(), node.respPort())) {
+                socket.setSoTimeout(60_000);
+                String commands = "AUTH " + config.adminToken() + "\r\n" + "HGET acme/prices:a note\r\n".repeat(200);
+                socket.getOutputStream().write(commands.getBytes(ISO_8859_1));
+                socket.shutdownOutput();
+                Thread.sleep(500);
+                String replies = new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+                assertThat(replies.lines().filter(note::equals).count()).isEqualTo(200);
+            } catch (IOException cut) {
+                throw new AssertionError("The replies were cut off", cut);
+            }
+        } finally {
+            cluster.retire();
+        }
+    }
+
     private static void uploadEditAndLookUp(Installation cli, Almanac almanac) throws Exception {
         Random random = new Random(1);
         StringBuilder csv = new StringBuilder("sku,price,note\n");
@@ -127,6 +166,14 @@ class TlsClusterTest {
 
     private static Almanac connect(URI url, ClusterConfig config, SSLContext trust) {
         return Almanac.connect(List.of(url), config.adminToken(), ClientOptions.DEFAULT.withTls(trust));
+    }
+
+    private static boolean isListening(String host, int port) throws IOException {
+        try (Socket _ = new Socket(host, port)) {
+            return true;
+        } catch (SocketException refused) {
+            return false;
+        }
     }
 
     /** All that arrives before the node hangs up. Both HTTP and RESP would answer this request. */

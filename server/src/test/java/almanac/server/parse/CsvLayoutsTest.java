@@ -356,6 +356,13 @@ class CsvLayoutsTest {
     }
 
     @Test
+    @KnownBug("try12-3")
+    void reportWithoutRowsIsInDoubtThoughALineClosesIt() {
+        byte[] file = "Price list\n\nsku\tprice\nEnd of report\n".getBytes(UTF_8);
+        assertThat(refusal(() -> read(file, "", 9))).hasMessageContaining("skip_lines=2.");
+    }
+
+    @Test
     void headerWithAnUnnamedFirstColumnIsNotTakenForATitle() {
         AlmanacException refusal = refusal(() -> read(",team\nweb,a\ndb,b\n".getBytes(UTF_8), "", 9));
         assertThat(refusal).hasMessageContaining("no name").hasMessageNotContaining("skip_lines=1");
