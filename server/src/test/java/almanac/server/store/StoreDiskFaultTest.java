@@ -16,6 +16,7 @@ import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
+import almanac.reference.KnownBug;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -307,6 +309,26 @@ class StoreDiskFaultTest extends StoreScenario {
 
         cluster.startAll();
         assertContents();
+    }
+
+    @Test
+    @KnownBug("try13-1")
+    void fullNodesThatLackRefusedPutsCanBeListedAfterARestart() {
+        start(3, Map.of("store_capacity_bytes", "" + (16 << 20)));
+        fill("bulk", LARGE, BULK, new ArrayList<>());
+        for (int node = 0; node < 3; node++) {
+            int only = node;
+            assertThatThrownBy(() -> IntStream.range(0, 1000)
+                            .forEach(i -> putOnlyAt(only, "refused/" + only + "-" + i, new byte[100_000])))
+                    .hasMessageContaining("disk is full");
+        }
+        cluster.stopAll();
+        IntStream.range(0, 3).forEach(cluster::start);
+        await("each has compared itself with its peers", () -> IntStream.range(0, 3)
+                .allMatch(node -> cluster.node(node).isReady() || cluster.status(node, "repair_backlog") > 0));
+
+        // Without a listing the cleaner frees nothing.
+        assertThat(cluster.client().list("bulk/", "", 1000)).succeedsWithin(Duration.ofSeconds(30));
     }
 
     @Test
