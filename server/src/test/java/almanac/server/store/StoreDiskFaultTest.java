@@ -324,8 +324,10 @@ class StoreDiskFaultTest extends StoreScenario {
         }
         cluster.stopAll();
         IntStream.range(0, 3).forEach(cluster::start);
-        await("each has compared itself with its peers", () -> IntStream.range(0, 3)
-                .allMatch(node -> cluster.node(node).isReady() || cluster.status(node, "repair_backlog") > 0));
+        await(
+                "each has compared itself with its peers",
+                () -> IntStream.range(0, 3)
+                        .allMatch(node -> cluster.node(node).isReady() || cluster.status(node, "repair_backlog") > 0));
 
         // Without a listing the cleaner frees nothing.
         assertThat(cluster.client().list("bulk/", "", 1000)).succeedsWithin(Duration.ofSeconds(30));
