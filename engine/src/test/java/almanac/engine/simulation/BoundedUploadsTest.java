@@ -24,6 +24,7 @@ import almanac.engine.upload.Part;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Keys;
 import almanac.format.Run;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -168,6 +169,22 @@ class BoundedUploadsTest {
 
             release(scene.committer(), all);
             assertThat(scene.outside.await(upload)).isEqualTo(3);
+        });
+    }
+
+    @Test
+    @KnownBug("small-upload-waits")
+    void uploadOfOneMegabytePassesAnotherTenantThatHoldsHalfOfTheWorkspace() {
+        Scene.small(scene -> {
+            patchWideRows(scene);
+            Leases leases = scene.front.engine.node().workspace().leases();
+            leases.ask(TABLE.tenant(), leases.bytes() / 2, false);
+
+            CompletableFuture<Long> upload =
+                    scene.start(scene.upload(new TableName("other", "t"), "", file("y".repeat(5000))));
+            scene.outside.sleep(2000);
+
+            assertThat(upload).as("the other tenant's upload").isCompletedWithValue(1L);
         });
     }
 
