@@ -1,11 +1,11 @@
 # A report with more closing lines than rows is read as one column
 
 Names: try12-3
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model, while it tried to break the fix of [core3-1](short-report-as-one-column.md).
+An independent tester, which is a model, while it tried to break the fix of [core3-1](short-report-as-one-column.md). A model fixed it.
 
 ## How it showed
 
@@ -14,16 +14,21 @@ Dry runs read other short reports so too: with a title of 12 rows and no blank r
 
 ## Cause
 
-`Preamble` doubts a title only if the header starts with a name, stands just below a short title or a blank row, and at least half of the rows below it have its separator.
+`Preamble` doubted a title only if the header started with a name, stood just below a short title or a blank row, and at least half of the rows below it had its separator.
 
 ## Fix
 
-None was tried, for lack of time. Any wider rule refuses more real lists of one column.
+The title may have any length within the 32 rows that are judged, and the header may start with a number or a date. Where no rows vouch for a header, it is in doubt if it has
+a tab, or if the file has under 32 rows and it is all names, below a blank row or among lines with spaces. The refusal names `skip_lines=` and `delimiter=`.
+
+Doubting every row with a separator would refuse lists of user agents or patterns, which the docs accept. So two forms still read as a list, since a list may look just so: a title of 32 rows or more,
+and single words around a line such as `a;b`, with no blank row above it.
 
 ## Cost
 
-None.
+A short list in which a value such as `b;c` follows a blank line or stands among values with spaces, and a list with an unquoted tab in its first rows, need `skip_lines=0` or `delimiter=comma`.
+A test that read such a list unasked now passes `skip_lines=0`.
 
 ## Test
 
-`CsvLayoutsTest.reportWithoutRowsIsInDoubtThoughALineClosesIt`, which is expected to fail.
+`CsvLayoutsTest.reportIsInDoubtHoweverFewOfItsLinesAreRows`, which failed before the fix, and `listWhoseValuesHoldASeparatorNowAndThenIsOneColumn`. The tester's script passes.

@@ -81,12 +81,38 @@ final class Preamble {
             throw doubtfulTitle(rows, wide);
         }
         for (int at = wide; at < rows.size(); at++) {
-            boolean mayEndTitle = followsBlank(rows, at) || (at == wide && wide <= TITLE_ROWS && at + 1 < rows.size());
-            if (mayEndTitle && mayBeHeader(rows, at)) {
+            boolean mayEndTitle = followsBlank(rows, at) || (at == wide && at + 1 < rows.size());
+            if (mayEndTitle && standsAboveRows(rows, at)) {
                 throw doubtfulTitle(rows, at);
             }
         }
+        refuseReportOfFewRows(rows, sample.size() < Top.SAMPLE_ROWS);
         return 0;
+    }
+
+    /**
+     * Such a header has no rows to vouch for it. But a list's values hardly hold tabs, and in a file that is seen whole, names
+     * below a blank row or among lines of prose are as likely a header as a value.
+     */
+    private static void refuseReportOfFewRows(List<TopRow> rows, boolean seenWhole) {
+        boolean prose = rows.stream()
+                .anyMatch(row -> row.filled() == 1 && row.content().strip().contains(" "));
+        List<Integer> headers = IntStream.range(1, rows.size())
+                .filter(at -> rows.get(at).filled() > 1)
+                .filter(at -> rows.get(at).separator() == '\t'
+                        || (seenWhole
+                                && (prose || followsBlank(rows, at))
+                                && filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)))
+                .boxed()
+                .toList();
+        if (!headers.isEmpty()) {
+            throw doubtfulTitle(
+                    rows,
+                    headers.stream()
+                            .filter(at -> followsBlank(rows, at))
+                            .findFirst()
+                            .orElse(headers.getFirst()));
+        }
     }
 
     private static CsvFault doubtfulTitle(List<TopRow> rows, int header) {
@@ -99,7 +125,7 @@ final class Preamble {
     }
 
     /** Whether the row has several cells that start with a name, and at least half of the rows below it have its separator. */
-    private static boolean mayBeHeader(List<TopRow> rows, int index) {
+    private static boolean standsAboveRows(List<TopRow> rows, int index) {
         TopRow candidate = rows.get(index);
         List<TopRow> below = rows.subList(index + 1, rows.size());
         long alike = below.stream()
@@ -107,10 +133,18 @@ final class Preamble {
                 .count();
         return candidate.filled() > 1
                 && 2 * alike >= below.size()
-                && candidate.cells().stream()
-                        .filter(cell -> !cell.text().isBlank())
-                        .limit(1)
-                        .allMatch(cell -> new Cell(cell.text().strip(), false).looksLikeName());
+                && filledCells(candidate).limit(1).allMatch(Preamble::mayNameColumn);
+    }
+
+    private static Stream<Cell> filledCells(TopRow row) {
+        return row.cells().stream()
+                .filter(cell -> !cell.text().isBlank())
+                .map(cell -> new Cell(cell.text().strip(), false));
+    }
+
+    /** Years, dates and sizes name columns too. */
+    private static boolean mayNameColumn(Cell cell) {
+        return cell.looksLikeName() || cell.kind() == Cell.Kind.NUMBER || cell.kind() == Cell.Kind.DATE;
     }
 
     /** A title as wide as the table gives itself away only by the blank row and the names below it. */

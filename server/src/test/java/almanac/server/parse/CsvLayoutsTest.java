@@ -352,14 +352,38 @@ class CsvLayoutsTest {
                 12);
         linesAboveHeader.forEach((file, lines) -> assertThat(refusal(() -> read(file.getBytes(UTF_8), "", 9)))
                 .hasMessageContaining("skip_lines=" + lines + "."));
-        assertReads("name\na\n\nb;c\nd\ne\n", "", "name/a/b;c/d/e");
+    }
+
+    static Stream<Arguments> reportsWithFewRows() {
+        return Stream.of(
+                arguments("Price list\n\nsku,price\nEnd of report\n", 2),
+                arguments("Prices\n\nsku,price\nEnd\n", 2),
+                arguments("Price list\nsku,price\n", 1),
+                arguments("Prices\nsku,price\na,1\nEnd of report\nPrinted today\n", 1),
+                arguments("Price list\nNorth|South\n\nsku,price\nEnd of report\nPrinted today\n", 3),
+                arguments("Prices\n\n2024,2025\n1,2\nEnd\n", 2),
+                arguments("Prices\n".repeat(12) + "sku,price\n" + "a,1\n".repeat(40), 12),
+                arguments("Prices\n".repeat(30) + "sku,price\n" + "a,1\n".repeat(40), 30),
+                arguments("Prices\n".repeat(31) + "\nsku,price\n" + "a,1\n".repeat(40), 32));
+    }
+
+    @ParameterizedTest
+    @MethodSource("reportsWithFewRows")
+    void reportIsInDoubtHoweverFewOfItsLinesAreRows(String file, int linesAboveHeader) {
+        for (String separator : List.of("\t", ";", "|")) {
+            assertThat(refusal(() -> read(file.replace(",", separator).getBytes(UTF_8), "", 9)))
+                    .hasMessageContaining("skip_lines=" + linesAboveHeader + ".");
+        }
     }
 
     @Test
-    @KnownBug("try12-3")
-    void reportWithoutRowsIsInDoubtThoughALineClosesIt() {
-        byte[] file = "Price list\n\nsku\tprice\nEnd of report\n".getBytes(UTF_8);
-        assertThat(refusal(() -> read(file, "", 9))).hasMessageContaining("skip_lines=2.");
+    void listWhoseValuesHoldASeparatorNowAndThenIsOneColumn() {
+        assertReads("name\na\n\nb\nc;d\ne\n", "", "name/a/b/c;d/e");
+        assertReads("user agent\ncurl\n\nOpera (X11; Linux)\nwget\n", "", "user agent/Opera (X11; Linux)/curl/wget");
+        assertReads("name\na\n\nb;c\nd\ne\n", "skip_lines=0", "name/a/b;c/d/e");
+        String rest = IntStream.range(0, 40).mapToObj(row -> "n" + row + "\n").collect(Collectors.joining());
+        assertThat(read(("full name\na\n\nb;c\n" + rest).getBytes(UTF_8), "", 9).rows())
+                .hasSize(42);
     }
 
     @Test
