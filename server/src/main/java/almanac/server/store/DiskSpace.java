@@ -47,6 +47,16 @@ final class DiskSpace {
                         + " drop tables and purge them, or add space, and check that a builder runs");
     }
 
+    /** Whether a claim was refused, or the disk itself refused the write. */
+    static boolean isLackOfRoom(Throwable failure) {
+        return switch (AlmanacException.unwrap(failure)) {
+            case AlmanacException e -> e.code() == ErrorCode.STORAGE_FULL;
+            // Java has no type for ENOSPC and EDQUOT.
+            case IOException e -> String.valueOf(e.getMessage()).matches("(?s).*(No space left|quota exceeded).*");
+            default -> false;
+        };
+    }
+
     /** A write that settles during the measurement may be missed by it, so it stays counted as claimed. */
     synchronized void measure(LongSupplier usedBytes) throws IOException {
         long settledBefore = settledBytes.get();
@@ -55,14 +65,18 @@ final class DiskSpace {
 
     /** Never blocks. Each claim is followed by {@link #settle}, however the write ends. */
     void claim(long bytes, Purpose purpose) {
+        if (!tryClaim(bytes, purpose)) {
+            throw full();
+        }
+    }
+
+    boolean tryClaim(long bytes, Purpose purpose) {
         if ((purpose == Purpose.PROMPT_PUT && objects.getAsInt() >= mostObjects)
                 || (purpose == Purpose.RELOCATION && objects.getAsInt() >= mostObjects + mostObjects / 8)) {
-            throw full();
+            return false;
         }
         long limit = claimableBytes - reserveBytes * purpose.sixtyFourthsLeft / 64 - bytes;
-        if (claimedBytes.getAndUpdate(claimed -> claimed > limit ? claimed : claimed + bytes) > limit) {
-            throw full();
-        }
+        return claimedBytes.getAndUpdate(claimed -> claimed > limit ? claimed : claimed + bytes) <= limit;
     }
 
     void settle(long bytes) {

@@ -37,14 +37,15 @@ final class LaneServer implements AutoCloseable {
     static final int WRITERS = 32;
     private static final long MAX_SENDER_PAUSE_MILLIS = 15_000;
 
-    /** What both lanes serve. A node that isn't ready takes puts and serves what it has, but vouches for no absence. */
+    /** What both lanes serve. A node takes puts and serves what it has, but vouches for no absence until it has compared itself with every peer. */
     record Node(
             LocalObjects objects,
             LocalReads reads,
             Puller puller,
             BooleanSupplier recovered,
             BooleanSupplier inDoubt,
-            BooleanSupplier ready,
+            BooleanSupplier compared,
+            Missed missed,
             Supplier<Wire.RepairLag> lag) {}
 
     interface Puller {
@@ -147,7 +148,7 @@ final class LaneServer implements AutoCloseable {
 
     /** Whether what this node lacks proves anything. Without a mark it may stand in for the folder that the caller knew. */
     private boolean vouchesTo(HttpServerRequest request) {
-        return (network.era() != null || !PeerNetwork.expectsMark(request)) && node.ready.getAsBoolean();
+        return (network.era() != null || !PeerNetwork.expectsMark(request)) && node.compared.getAsBoolean();
     }
 
     private Buffer answer(HttpServerRequest request, Buffer body) throws IOException {
@@ -157,8 +158,8 @@ final class LaneServer implements AutoCloseable {
         return switch (request.path()) {
             case Wire.LIST -> {
                 Wire.Query query = Wire.QUERY.decode(body);
-                List<Seal> seals =
-                        catalog.list(query.prefix(), query.after(), Math.clamp(query.limit(), 1, Wire.MAX_PAGE));
+                List<Seal> seals = node.missed.listWith(
+                        catalog, query.prefix(), query.after(), Math.clamp(query.limit(), 1, Wire.MAX_PAGE));
                 yield Wire.LISTING.encode(new Wire.Listing(ready, seals));
             }
             case Wire.ARRIVALS -> {
@@ -209,13 +210,14 @@ final class LaneServer implements AutoCloseable {
         boolean ready = vouchesTo(request);
         long sealedBytes = 0;
         for (Wire.Range range : ranges.subList(answers.size(), ranges.size())) {
+            boolean vouches = ready && !node.missed.has(range.name());
             ByteBuffer bytes = node.objects.fromMemory(range);
             Wire.Answer answer = bytes != null ? new Wire.Answer(Wire.Found.YES, bytes) : node.reads.range(range);
             sealedBytes += range.offset() == Wire.Range.SEALED ? answer.bytes().remaining() : 0;
             if (sealedBytes > Wire.MAX_READ_BYTES) {
                 throw ErrorCode.TOO_LARGE.because("split the read");
             }
-            boolean unsure = answer.found() == Wire.Found.NO && !ready;
+            boolean unsure = answer.found() == Wire.Found.NO && !vouches;
             answers.add(unsure ? new Wire.Answer(Wire.Found.UNSURE, answer.bytes()) : answer);
         }
         reply(request, 200, Wire.encode(answers));
@@ -259,7 +261,7 @@ final class LaneServer implements AutoCloseable {
 
     /** A large object goes out unread, by sendfile. The receiver verifies it, and reports a corrupt one. */
     private void send(HttpServerRequest request, String name) throws IOException {
-        boolean ready = vouchesTo(request);
+        boolean vouches = vouchesTo(request) && !node.missed.has(name);
         if (node.objects.catalog().find(name) instanceof Stored.InFile file) {
             FileChannel channel;
             try {
@@ -279,7 +281,7 @@ final class LaneServer implements AutoCloseable {
         Wire.Answer answer = node.reads.range(new Wire.Range(name, Wire.Range.SEALED, 0));
         int status = switch (answer.found()) {
             case YES -> 200;
-            case NO -> ready ? ErrorCode.NOT_FOUND.status() : Wire.UNSURE_STATUS;
+            case NO -> vouches ? ErrorCode.NOT_FOUND.status() : Wire.UNSURE_STATUS;
             case CORRUPT -> Wire.CORRUPT_STATUS;
             case UNSURE, OUTSIDE, UNREADABLE -> Wire.UNSURE_STATUS;
         };
@@ -337,10 +339,7 @@ final class LaneServer implements AutoCloseable {
             case AlmanacException expected -> expected.code();
             case IllegalArgumentException _, CorruptFileException _ -> ErrorCode.INVALID_REQUEST;
             case RejectedExecutionException _ -> ErrorCode.UNAVAILABLE;
-            // Java has no type for ENOSPC and EDQUOT.
-            case IOException e
-            when String.valueOf(e.getMessage()).matches("(?s).*(No space left|quota exceeded).*") ->
-                ErrorCode.STORAGE_FULL;
+            case IOException e when DiskSpace.isLackOfRoom(e) -> ErrorCode.STORAGE_FULL;
             default -> {
                 LOG.warn("a store request failed: {}", failure.toString());
                 yield ErrorCode.INTERNAL;

@@ -65,14 +65,17 @@ final class LocalObjects implements AutoCloseable {
         largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
         trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond());
         int fileBytes = settings.logFileBytes();
-        promptLog = new SmallObjectLog("store-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
-        bulkLog =
-                new SmallObjectLog("store-bulk-log", logFolder, fileBytes, logNumbers::incrementAndGet, logFiles::add);
+        promptLog = new SmallObjectLog(
+                "store-log", logFolder, fileBytes, space, logNumbers::incrementAndGet, logFiles::add);
+        bulkLog = new SmallObjectLog(
+                "store-bulk-log", logFolder, fileBytes, space, logNumbers::incrementAndGet, logFiles::add);
     }
 
     /** Finds what earlier runs left. It comes before any other call, and may be tried again if it fails. */
     void recover() throws IOException {
         List<Stored> found = new ArrayList<>(largeFiles.recover());
+        long largeBytes =
+                found.stream().mapToLong(stored -> stored.seal().sealedBytes()).sum();
         try {
             for (Path path : Disk.durableFiles(logFolder)) {
                 if (LogFile.isLog(path)) {
@@ -82,9 +85,7 @@ final class LocalObjects implements AutoCloseable {
                     found.addAll(file.recover());
                 }
             }
-            space.measure(() -> found.stream()
-                    .mapToLong(stored -> stored.seal().sealedBytes())
-                    .sum());
+            space.measure(() -> largeBytes + logBytes());
         } catch (IOException | RuntimeException e) {
             List<LogFile> opened = List.copyOf(logFiles);
             logFiles.clear();
@@ -125,6 +126,12 @@ final class LocalObjects implements AutoCloseable {
         arriving.merge(name, 1, Integer::sum);
         try {
             publish(largeFiles.write(reader, purpose.lane), condition);
+        } catch (IOException e) {
+            // Or a copy's caller would take it for a failure of the peer.
+            if (DiskSpace.isLackOfRoom(e)) {
+                throw DiskSpace.full();
+            }
+            throw e;
         } finally {
             arriving.computeIfPresent(name, (key, count) -> count == 1 ? null : count - 1);
             space.settle(reader.seal().sealedBytes());
@@ -193,7 +200,11 @@ final class LocalObjects implements AutoCloseable {
     }
 
     long bytes() {
-        return catalog.largeBytes() + logFiles.stream().mapToLong(LogFile::size).sum();
+        return catalog.largeBytes() + logBytes();
+    }
+
+    private long logBytes() {
+        return logFiles.stream().mapToLong(LogFile::size).sum();
     }
 
     @Override

@@ -123,17 +123,21 @@ final class LogFile {
 
     /**
      * The file grows by zeros ahead of the records. A sync into blocks that exist writes no metadata, so it queues at
-     * the disk half as often.
+     * the disk half as often. The zeros never take of the disk's reserve.
      */
-    void append(ByteBuffer group) throws IOException {
+    void append(ByteBuffer group, DiskSpace space) throws IOException {
         int start = size;
         size = start + group.remaining();
         try {
             Disk.write(channel, start, group);
-            if (size > zeroedTo) {
-                // A file that gets little is given little.
-                int ahead = Math.min(size, ZEROS.capacity());
-                Disk.write(channel, size, ZEROS.slice(0, ahead));
+            // A file that gets little is given little.
+            int ahead = Math.min(size, ZEROS.capacity());
+            if (size > zeroedTo && space.tryClaim(ahead, Purpose.BULK_PUT)) {
+                try {
+                    Disk.write(channel, size, ZEROS.slice(0, ahead));
+                } finally {
+                    space.settle(ahead);
+                }
                 zeroedTo = size + ahead;
             }
             channel.force(false);

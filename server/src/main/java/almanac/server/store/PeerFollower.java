@@ -2,23 +2,38 @@ package almanac.server.store;
 
 import almanac.engine.port.ObjectStore.Lane;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the order in which objects arrive at one peer, and copies those that this node should hold and lacks. The
  * first pass, from the peer's oldest object, is the reconciliation after a restart; from then on it reads only what is
  * new, so its cost follows the traffic and not the size of the store.
+ *
+ * <p>A pass that finds no room notes what it missed, and is made again. Meanwhile the node is unready, but can tell of every
+ * other name that the peer lacked it too. Without that, full nodes could give no listing, and nothing would free their room.
  */
 final class PeerFollower {
     /** A pass from the start picks up what was passed over: corrupt at the peer then, or just deleted here. */
     private static final long FULL_PASS_NANOS = TimeUnit.MINUTES.toNanos(30);
 
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /**
+     * A pass that has reached the peer's last object.
+     *
+     * @param round the value of {@link #wanted} that it was for
+     * @param missed what it had no room for, by name. It doesn't change any more
+     */
+    private record Comparison(int round, NavigableMap<String, Seal> missed) {}
 
     private final Replica peer;
     private final Line line;
@@ -33,11 +48,13 @@ final class PeerFollower {
     /** The value of {@link #wanted} when the cursor last went back for it. */
     private int begun;
 
+    private NavigableMap<String, Seal> missedSoFar = new TreeMap<>();
+
     private volatile long levelAsOfNanos;
-    /** How often the reconciliation has been asked for, and which of those has ended. */
+    /** How often the reconciliation has been asked for. */
     private final AtomicInteger wanted = new AtomicInteger(1);
 
-    private volatile int ended;
+    private volatile Comparison compared = new Comparison(0, Collections.emptyNavigableMap());
     private volatile List<Seal> lacking = List.of();
     /** When the first call for a page since the last answer began. */
     private volatile @Nullable Long askedNanos;
@@ -56,9 +73,7 @@ final class PeerFollower {
         if (begun != wanted.get()
                 || (isReconciled() && unfinished == null && System.nanoTime() - passStartNanos > FULL_PASS_NANOS)) {
             begun = wanted.get();
-            unfinished = null;
-            passStartNanos = System.nanoTime();
-            cursor = Wire.Cursor.START;
+            beginPass();
         }
         Wire.Arrivals page;
         do {
@@ -69,7 +84,7 @@ final class PeerFollower {
                     .filter(seal -> copies.wants(seal) && belongsHere.test(seal.name()))
                     .toList();
             askedNanos = null;
-            if (!copies.copy(peer, lacking, isReconciled() ? Purpose.BULK_PUT : Purpose.RECOVERY)) {
+            if (!copyLacking()) {
                 return;
             }
             unfinished = null;
@@ -79,9 +94,42 @@ final class PeerFollower {
                 levelAsOfNanos = pageAsOfNanos;
             }
             if (cursor.arrival() == page.lastArrival()) {
-                ended = begun;
+                endPass();
             }
         } while (page.seals().size() == Wire.MAX_PAGE);
+    }
+
+    private void beginPass() {
+        unfinished = null;
+        missedSoFar = new TreeMap<>();
+        passStartNanos = System.nanoTime();
+        cursor = Wire.Cursor.START;
+    }
+
+    /** Returns false if the page needs another look. */
+    private boolean copyLacking() throws IOException {
+        if (isReconciled()) {
+            return copies.copy(peer, lacking, Purpose.BULK_PUT);
+        }
+        try {
+            return copies.copy(peer, lacking, Purpose.CATCHING_UP);
+        } catch (RuntimeException e) {
+            if (!DiskSpace.isLackOfRoom(e)) {
+                throw e;
+            }
+            lacking.forEach(seal -> missedSoFar.put(seal.name(), seal));
+            return true;
+        }
+    }
+
+    private void endPass() {
+        if (missedSoFar.isEmpty()) {
+            compared = new Comparison(begun, Collections.emptyNavigableMap());
+            return;
+        }
+        compared = new Comparison(begun, missedSoFar);
+        beginPass();
+        throw DiskSpace.full();
     }
 
     private Wire.Arrivals nextPage() {
@@ -94,7 +142,20 @@ final class PeerFollower {
     }
 
     boolean isReconciled() {
-        return ended == wanted.get();
+        Comparison last = compared;
+        return last.round == wanted.get() && last.missed.isEmpty();
+    }
+
+    /** Whether this node has its share of what the peer held, but for what it has {@link #missed}. */
+    boolean hasCompared() {
+        return compared.round == wanted.get();
+    }
+
+    /** The peer's objects that this node had no room for and still lacks, in order, from a name on. Any thread. */
+    Stream<Seal> missed(String from, Predicate<String> isInRange) {
+        return compared.missed.tailMap(from, true).values().stream()
+                .takeWhile(seal -> isInRange.test(seal.name()))
+                .filter(copies::wants);
     }
 
     /** Any thread. */
@@ -118,10 +179,14 @@ final class PeerFollower {
     }
 
     /**
-     * The objects of the current page that are still to be copied. A peer that is lost will never send them, and those
+     * The objects of the current page that are still to be copied, or those that were missed. A peer that is lost will never send them, and those
      * that another peer has are in that one's backlog.
      */
     long backlog() {
-        return peer.isSuspect() ? 0 : lacking.stream().filter(copies::wants).count();
+        return peer.isSuspect()
+                ? 0
+                : Math.max(
+                        lacking.stream().filter(copies::wants).count(),
+                        missed("", _ -> true).count());
     }
 }

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 enum Purpose {
     BULK_PUT(Lane.BULK, 64),
     PROMPT_PUT(Lane.PROMPT, 8),
+    /** It may be any amount, and nothing that frees room waits for it, so it leaves all of their room. */
+    CATCHING_UP(Lane.BULK, 7),
     RELOCATION(Lane.BULK, 6),
-    /** Reconciling and mending go on after edits have stopped, since the cleaner needs ready nodes. */
+    /** Replacing a corrupt copy. */
     RECOVERY(Lane.BULK, 4),
     REWRITE(Lane.BULK, 4),
     REMOVAL(Lane.BULK, 2),

@@ -73,6 +73,11 @@ record Seal(String name, int length, long putAtMillis, int digest) {
         return new Seal(name, 0, Long.MIN_VALUE, -1);
     }
 
+    /** Lists the object for a node that has no copy to read. The real seal supersedes it, so nobody takes it for a replica. */
+    Seal standIn() {
+        return new Seal(name, length, Long.MIN_VALUE, ~digest);
+    }
+
     boolean isUnreadable() {
         return putAtMillis == Long.MIN_VALUE;
     }

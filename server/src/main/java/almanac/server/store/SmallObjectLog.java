@@ -28,15 +28,23 @@ final class SmallObjectLog implements AutoCloseable {
     private final ByteBuffer group = ByteBuffer.allocateDirect(GROUP_BYTES + 2 * Stored.MAX_SMALL_BYTES);
     private final Path folder;
     private final int fileBytes;
+    private final DiskSpace space;
     private final LongSupplier numbers;
     private final Consumer<LogFile> created;
     private final Thread writer;
     private @Nullable LogFile current;
     private volatile boolean closed;
 
-    SmallObjectLog(String thread, Path folder, int fileBytes, LongSupplier numbers, Consumer<LogFile> created) {
+    SmallObjectLog(
+            String thread,
+            Path folder,
+            int fileBytes,
+            DiskSpace space,
+            LongSupplier numbers,
+            Consumer<LogFile> created) {
         this.folder = folder;
         this.fileBytes = fileBytes;
+        this.space = space;
         this.numbers = numbers;
         this.created = created;
         this.writer = Thread.ofPlatform().name(thread).daemon().start(this::run);
@@ -86,7 +94,7 @@ final class SmallObjectLog implements AutoCloseable {
             group.clear();
             List<Stored.InLog> records = new ArrayList<>();
             appends.forEach(append -> records.add(file.encode(append.seal, append.sealed, group)));
-            file.append(group.flip());
+            file.append(group.flip(), space);
             for (int i = 0; i < appends.size(); i++) {
                 appends.get(i).publish.accept(records.get(i));
                 appends.get(i).done.complete(null);

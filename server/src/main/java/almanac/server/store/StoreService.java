@@ -74,16 +74,6 @@ public final class StoreService implements AutoCloseable {
         repairs = new Line(repairLoops, Lane.BULK, network);
         Replica.watch(peers, probes);
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
-        LaneServer.Node served = new LaneServer.Node(
-                objects,
-                reads,
-                pull -> copies.pull(placement.node(pull.source()), pull.name()),
-                () -> recovered,
-                inDoubt,
-                this::isReady,
-                () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
-        prompt = new LaneServer(Lane.PROMPT, served, network);
-        bulk = new LaneServer(Lane.BULK, served, network);
         followers = peers.stream()
                 .map(peer -> new PeerFollower(
                         peer,
@@ -92,6 +82,17 @@ public final class StoreService implements AutoCloseable {
                         name -> placement.holders(name).contains(self),
                         2 * settings.repairMillis()))
                 .toList();
+        LaneServer.Node served = new LaneServer.Node(
+                objects,
+                reads,
+                pull -> copies.pull(placement.node(pull.source()), pull.name()),
+                () -> recovered,
+                inDoubt,
+                this::hasCompared,
+                new Missed(followers),
+                () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
+        prompt = new LaneServer(Lane.PROMPT, served, network);
+        bulk = new LaneServer(Lane.BULK, served, network);
         upkeep = new Upkeep(objects, reads, copies, placement, self, repairs);
     }
 
@@ -127,7 +128,12 @@ public final class StoreService implements AutoCloseable {
      * one peer may have the only other copy of an object, so no peer can be left out.
      */
     public boolean isReady() {
-        return recovered && !inDoubt.getAsBoolean() && followers.stream().allMatch(PeerFollower::isReconciled);
+        return hasCompared() && followers.stream().allMatch(PeerFollower::isReconciled);
+    }
+
+    /** The same, but for the objects that it has {@link Missed}. */
+    private boolean hasCompared() {
+        return recovered && !inDoubt.getAsBoolean() && followers.stream().allMatch(PeerFollower::hasCompared);
     }
 
     /** The node is ready again only once it has copied what it lacks, as after a start. */
@@ -210,7 +216,7 @@ public final class StoreService implements AutoCloseable {
         recovered = true;
         long repairMillis = settings.repairMillis();
         for (PeerFollower follower : followers) {
-            LongSupplier pause = () -> follower.isReconciled() ? repairMillis : RECONCILE_RETRY_MILLIS;
+            LongSupplier pause = () -> follower.hasCompared() ? repairMillis : RECONCILE_RETRY_MILLIS;
             repeat("store-follow-" + follower.peerId(), pause, follower::catchUp);
         }
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);

@@ -112,7 +112,7 @@ final class Upkeep {
         return !holder.isSuspect() && sealAt(holder, seal.name()).stream().anyMatch(theirs -> !seal.supersedes(theirs));
     }
 
-    /** The peer's seal for a name, if it has one. */
+    /** The peer's seal for a name, if it has a copy to read. */
     private List<Seal> sealAt(Replica peer, String name) {
         Wire.Query query = new Wire.Query(name, "", 1);
         return Wire.LISTING
@@ -120,7 +120,7 @@ final class Upkeep {
                         .join())
                 .seals()
                 .stream()
-                .filter(seal -> seal.name().equals(name))
+                .filter(seal -> seal.name().equals(name) && !seal.isUnreadable())
                 .toList();
     }
 

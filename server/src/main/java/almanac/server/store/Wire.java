@@ -35,7 +35,7 @@ final class Wire {
 
     static final int CORRUPT_STATUS = 422;
 
-    /** Only a ready node says {@code NO}; another says {@code UNSURE}. */
+    /** A node says {@code NO} only if no peer had the object when it compared itself with them, and otherwise {@code UNSURE}. */
     enum Found {
         YES,
         NO,

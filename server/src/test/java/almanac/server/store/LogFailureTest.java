@@ -151,7 +151,9 @@ class LogFailureTest {
                 .flip();
         ByteBuffer group = ByteBuffer.allocate(1000);
         Stored.InLog record = log.encode(Seal.verified(name, sealed), sealed, group);
-        log.append(group.flip());
+        DiskSpace space = new DiskSpace(path, Long.MAX_VALUE, Long.MAX_VALUE, () -> 0);
+        space.measure(() -> 0);
+        log.append(group.flip(), space);
         return record;
     }
 

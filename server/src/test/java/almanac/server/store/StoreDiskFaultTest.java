@@ -11,12 +11,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.ObjectStore.Relief;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
-import almanac.reference.KnownBug;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StoreDiskFaultTest extends StoreScenario {
@@ -312,7 +314,6 @@ class StoreDiskFaultTest extends StoreScenario {
     }
 
     @Test
-    @KnownBug("try13-1")
     void fullNodesThatLackRefusedPutsCanBeListedAfterARestart() {
         start(3, Map.of("store_capacity_bytes", "" + (16 << 20)));
         fill("bulk", LARGE, BULK, new ArrayList<>());
@@ -324,13 +325,120 @@ class StoreDiskFaultTest extends StoreScenario {
         }
         cluster.stopAll();
         IntStream.range(0, 3).forEach(cluster::start);
-        await(
-                "each has compared itself with its peers",
-                () -> IntStream.range(0, 3)
-                        .allMatch(node -> cluster.node(node).isReady() || cluster.status(node, "repair_backlog") > 0));
+        awaitComparisons();
 
         // Without a listing the cleaner frees nothing.
-        assertThat(cluster.client().list("bulk/", "", 1000)).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(cluster.client().list("bulk/", "", 1000).join()).hasSize(saved.size());
+    }
+
+    @Test
+    void nodeWithNoRoomForItsShareVouchesOnlyForWhatNoPeerHas() {
+        fillTheThirdNodeWhileItIsAway();
+
+        assertThat(cluster.node(2).isReady()).isFalse();
+        assertThat(cluster.status(2, "repair_backlog")).isPositive();
+        assertThat(cluster.client().repairLagMillis().join()).isEqualTo(Long.MAX_VALUE);
+        cluster.stop(0);
+        cluster.stop(1);
+        try (ReplicatedObjectStore alone = clientOf(2)) {
+            assertThat(alone.list("share/", "", 1000).join())
+                    .isEqualTo(saved.entrySet().stream()
+                            .map(object -> new Listed(object.getKey(), object.getValue()))
+                            .toList());
+            assertThat(cluster.sealsAt(2, "share/")).isEmpty();
+            saved.forEach((name, length) -> {
+                assertFails(alone.get(name, 0, 1, PROMPT), ErrorCode.UNAVAILABLE);
+                assertFails(alone.stream(name, length, (_, _) -> {}), ErrorCode.UNAVAILABLE);
+            });
+            assertThatThrownBy(alone.get("never/put", 0, 1, PROMPT)::join)
+                    .hasCauseInstanceOf(MissingObjectException.class);
+        }
+    }
+
+    @Test
+    void nodeWithNoRoomForItsShareCopiesItOnceRoomIsFreed() {
+        fillTheThirdNodeWhileItIsAway();
+        cluster.client().delete(List.of("share/0", "share/2")).join();
+        saved.keySet().removeAll(List.of("share/0", "share/2"));
+        assertMissing("share/0");
+        assertThat(cluster.client().list("share/", "", 1000).join()).hasSize(saved.size());
+
+        cluster.client()
+                .delete(IntStream.range(0, 1000).mapToObj(i -> "refused/" + i).toList())
+                .join();
+        await("it is ready", cluster.node(2)::isReady);
+        assertThat(cluster.sealsAt(2, "share/")).hasSize(saved.size());
+    }
+
+    @Test
+    void catchingUpLeavesRoomForEachKindOfPutThatFreesSome() {
+        start(2, Map.of("store_capacity_bytes", "" + (16 << 20)));
+        fill("bulk", LARGE, BULK, new ArrayList<>());
+        cluster.stopAll();
+        for (int node = 0; node < 2; node++) {
+            cluster.startAlone(node);
+            try (ReplicatedObjectStore alone = clientOf(node)) {
+                String prefix = "refused/" + node + "-";
+                assertThatThrownBy(() -> IntStream.range(0, 10_000)
+                                .forEach(i -> alone.put(prefix + i, new byte[4000], PROMPT)
+                                        .join()))
+                        .hasMessageContaining("disk is full");
+            }
+            cluster.stop(node);
+        }
+        IntStream.range(0, 2).forEach(cluster::start);
+        awaitComparisons();
+
+        for (Relief relief : Relief.values()) {
+            assertThat(cluster.client().putToFreeRoom("relief/" + relief.ordinal(), new byte[8000], relief))
+                    .succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void logOfAFullNodeTakesNoMoreOfTheDiskThanWasClaimed() throws IOException {
+        start(1, Map.of("store_capacity_bytes", "" + (16 << 20)));
+        fill("bulk", LARGE, BULK, new ArrayList<>());
+        fill("prompt", 50_000, PROMPT, new ArrayList<>());
+
+        try (Stream<Path> files = Files.walk(cluster.folderOf(0))) {
+            assertThat(files.filter(Files::isRegularFile)
+                            .mapToLong(file -> file.toFile().length())
+                            .sum())
+                    .isLessThanOrEqualTo((16 << 20) - (16 << 20) / 16 / 8);
+        }
+    }
+
+    /** It has none of the saved objects, and no room for any. */
+    private void fillTheThirdNodeWhileItIsAway() {
+        start(3, Map.of("store_capacity_bytes", "" + (16 << 20)));
+        cluster.stop(2);
+        for (int i = 0; i < 4; i++) {
+            put("share/" + i, i < 2 ? 200_000 : LARGE, BULK);
+        }
+        cluster.stopAll();
+        cluster.startAlone(2);
+        try (ReplicatedObjectStore alone = clientOf(2)) {
+            assertThatThrownBy(() -> IntStream.range(0, 1000)
+                            .forEach(i -> alone.put("refused/" + i, new byte[i < 22 ? LARGE : 100_000], PROMPT)
+                                    .join()))
+                    .hasMessageContaining("disk is full");
+        }
+        cluster.stop(2);
+        IntStream.range(0, 3).forEach(cluster::start);
+        awaitComparisons();
+    }
+
+    private void awaitComparisons() {
+        for (int node = 0; node < cluster.config().nodes().size(); node++) {
+            try (ReplicatedObjectStore alone = clientOf(node)) {
+                await(
+                        "its listing counts",
+                        () -> alone.list("", "", 1)
+                                .handle((_, failure) -> failure == null)
+                                .join());
+            }
+        }
     }
 
     @Test

@@ -63,10 +63,15 @@ abstract class StoreScenario {
 
     /** What a failed put can leave behind. */
     void putOnlyAt(int node, String name, byte[] content) {
-        var alone = new ClusterConfig(folder, List.of(cluster.config().nodes().get(node)), Map.of());
-        try (ReplicatedObjectStore client = new ReplicatedObjectStore(alone, StoreCluster.NETWORK)) {
+        try (ReplicatedObjectStore client = clientOf(node)) {
             client.put(name, content, PROMPT).join();
         }
+    }
+
+    /** A client that knows of no other node. */
+    ReplicatedObjectStore clientOf(int node) {
+        var alone = new ClusterConfig(folder, List.of(cluster.config().nodes().get(node)), Map.of());
+        return new ReplicatedObjectStore(alone, StoreCluster.NETWORK);
     }
 
     void assertAllReadable() {

@@ -1,0 +1,31 @@
+package almanac.server.store;
+
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * The objects that peers hold and this node should, but had no room to catch up on. It can't tell a refused put among them from
+ * a saved one, so it calls none of them absent, and lists them all. Any thread.
+ */
+record Missed(List<PeerFollower> followers) {
+    /** Ask before the catalog, or an object that is copied in between is in neither. */
+    boolean has(String name) {
+        return followers.stream()
+                .anyMatch(follower ->
+                        follower.missed(name, name::equals).findAny().isPresent());
+    }
+
+    /** What the catalog lists, and a {@link Seal#standIn} for each missed object that it has no copy of. */
+    List<Seal> listWith(Catalog catalog, String prefix, String after, int limit) {
+        String from = after.compareTo(prefix) < 0 ? prefix : after;
+        TreeMap<String, Seal> seals = new TreeMap<>();
+        for (PeerFollower follower : followers) {
+            follower.missed(from, name -> name.startsWith(prefix))
+                    .filter(seal -> !seal.name().equals(after))
+                    .limit(limit)
+                    .forEach(seal -> seals.put(seal.name(), seal.standIn()));
+        }
+        catalog.list(prefix, after, limit).forEach(seal -> seals.put(seal.name(), seal));
+        return seals.values().stream().limit(limit).toList();
+    }
+}
