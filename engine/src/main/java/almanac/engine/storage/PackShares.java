@@ -76,6 +76,21 @@ public final class PackShares {
         return filled;
     }
 
+    /** A segment, or a copy of it with the shares that another of its forms has in its gaps. */
+    public static byte[] withSharesOf(byte[] segment, byte[] form) {
+        if (holds(segment, 0, form)) {
+            return segment;
+        }
+        byte[] both = Arrays.copyOf(segment, Math.max(segment.length, form.length));
+        for (Share share : of(form)) {
+            int end = share.end() + TRAILER_BYTES;
+            if (isZero(both, share.start(), end)) {
+                System.arraycopy(form, share.start(), both, share.start(), end - share.start());
+            }
+        }
+        return both;
+    }
+
     /** Whether a segment has these bytes at a position, apart from the shares that were erased in either, and their gaps. */
     public static boolean holds(byte[] segment, int position, byte[] bytes) {
         if (position + bytes.length > segment.length) {

@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -47,10 +46,12 @@ final class Eraser {
     private final Catalog catalog;
     private final Workspace workspace;
 
-    /** The erasures that the present pass over the segments is for, and the claims that it has dealt with. */
+    private record Form(Listed object, byte[] bytes) {}
+
+    /** The erasures that the present pass over the segments is for, and the forms that it has seen to be without their shares. */
     private List<Versioned<Erasure>> pass = List.of();
 
-    private final Set<Long> passed = new HashSet<>();
+    private final Set<Listed> passed = new HashSet<>();
     private boolean isMidway;
 
     private final Map<Long, Label> labels = new HashMap<>();
@@ -64,7 +65,8 @@ final class Eraser {
 
     /**
      * Of the listed runs, deletes those that purges have made garbage. A table or a pin may still name the {@code needed}
-     * owners. It fails, after the others have gone, if damage hides whose some runs are.
+     * owners. It fails, after the others have gone, if damage hides whose some runs are. Labels are left to the sweep, since the
+     * put of a run may still land.
      */
     void deletePurged(
             Map<Long, List<Listed>> runs,
@@ -81,8 +83,10 @@ final class Eraser {
             byTable.put(erasure.name(), erasure.get());
             former.addAll(erasure.get().formerOwners());
         }
-        List<Long> owners =
-                runs.keySet().stream().filter(owner -> !needed.test(owner)).toList();
+        List<Long> owners = runs.keySet().stream()
+                .filter(owner -> !needed.test(owner)
+                        && runs.getOrDefault(owner, List.of()).stream().anyMatch(Eraser::holdsRows))
+                .toList();
         List<Listed> purged = new ArrayList<>();
         List<AlmanacException> losses = new ArrayList<>();
         Tasks.forEach(scheduler, owners.size(), LABELS_AT_ONCE, index -> {
@@ -90,20 +94,20 @@ final class Eraser {
             List<Listed> objects = runs.getOrDefault(owner, List.of());
             try {
                 if (former.contains(owner) || isPurged(owner, labelOf(owner, objects), byTable)) {
-                    purged.addAll(objects);
+                    objects.stream().filter(Eraser::holdsRows).forEach(purged::add);
                 }
             } catch (AlmanacException e) {
-                requireLoss(e);
-                // A label alone holds no rows.
-                if (objects.size() > 1) {
-                    losses.add(e);
-                }
+                losses.add(requireLoss(e));
             }
         });
         delete.accept(purged);
         if (!losses.isEmpty()) {
             throw losses.getFirst();
         }
+    }
+
+    private static boolean holdsRows(Listed object) {
+        return !object.name().equals(Label.nameOf(ObjectNames.owner(object.name())));
     }
 
     private static boolean isPurged(long owner, @Nullable Label label, Map<String, Erasure> byTable) {
@@ -115,44 +119,50 @@ final class Eraser {
     }
 
     /**
-     * Goes on with a pass over the segments until the deadline. Erasures that come meanwhile wait for the next pass.
+     * Goes on with a pass over the segments until the deadline. Erasures that come meanwhile wait for the next pass. Those
+     * that are done count too, since a late put may bring a segment that they have not seen.
      *
      * @param segments listed after these erasures were recorded, and after the packs
      * @param endBefore only erasures below this revision may end. It is at most the first claim that still had packs then
      */
     void eraseShares(
             List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments, long endBefore, long untilMillis) {
-        if (!isMidway) {
-            List<Versioned<Erasure>> open =
-                    erasures.stream().filter(erasure -> !erasure.get().isDone()).toList();
-            if (!generations(pass).containsAll(generations(open))) {
+        if (!isMidway || pass.stream().allMatch(erasure -> erasure.get().isDone())) {
+            if (!revisionsByTag(pass).entrySet().containsAll(revisionsByTag(erasures).entrySet())) {
                 passed.clear();
             }
-            pass = open;
+            pass = erasures;
         }
+        passed.removeIf(form -> !segments.containsKey(ObjectNames.owner(form.name())));
         isMidway = false;
         PackShares.Choice choice = sharesOf(pass);
         // A put that was given up on may still land. It must not take the name of a form in which more is erased.
-        long leastForm = generations(pass).stream().reduce(0L, Math::max);
+        long leastForm = pass.stream().map(Versioned::generation).reduce(0L, Math::max);
         // A claim is numbered by the revision that opened it.
         long lastClaim = pass.stream().map(erasure -> erasure.get().revision()).reduce(0L, Math::max);
-        List<Long> due = segments.keySet().stream()
-                .filter(claim -> claim <= lastClaim && !passed.contains(claim))
+        List<Long> due = segments.entrySet().stream()
+                .filter(forms -> forms.getKey() <= lastClaim && !passed.containsAll(forms.getValue()))
+                .map(Map.Entry::getKey)
                 .toList();
+        Set<Long> left = new HashSet<>(due);
         Tasks.forEach(scheduler, due.size(), SEGMENTS_AT_ONCE, index -> {
             long claim = due.get(index);
             isMidway |= scheduler.monotonicMillis() >= untilMillis;
             if (!isMidway) {
                 scheduler.troubles().attempt("erase purged rows", ObjectNames.segment(claim), () -> {
-                    if (erase(claim, erasures, choice, leastForm)) {
-                        passed.add(claim);
+                    Form saved = saveAgain(claim, erasures, leastForm, segment -> without(choice, segment));
+                    // Another cleaner may have got in the way.
+                    if (saved != null
+                            && !scheduler.await(scheduler.compute(() -> PackShares.has(saved.bytes(), choice)))) {
+                        passed.add(saved.object());
+                        left.remove(claim);
                     }
                 });
             }
         });
-        if (passed.containsAll(due)) {
+        if (left.isEmpty()) {
             List<Versioned<Erasure>> ended = pass.stream()
-                    .filter(erasure -> erasure.get().revision() < endBefore)
+                    .filter(erasure -> !erasure.get().isDone() && erasure.get().revision() < endBefore)
                     .toList();
             Tasks.forEach(
                     scheduler,
@@ -189,9 +199,9 @@ final class Eraser {
             return true;
         }
         int position = Folder.position(pack);
-        byte[] saved = saveAgain(
+        Form saved = saveAgain(
                 ObjectNames.owner(pack.name()), erasures, 0, segment -> PackShares.filled(segment, position, bytes));
-        if (saved == null || !PackShares.holds(saved, position, bytes)) {
+        if (saved == null || !PackShares.holds(saved.bytes(), position, bytes)) {
             return false;
         }
         scheduler.await(store.delete(List.of(pack.name())));
@@ -207,7 +217,7 @@ final class Eraser {
                         .attempt(
                                 "erase purged rows",
                                 ObjectNames.segment(claim),
-                                () -> erase(claim, erasures, (_, _) -> false, 0));
+                                () -> saveAgain(claim, erasures, 0, UnaryOperator.identity()));
             }
         });
     }
@@ -226,22 +236,20 @@ final class Eraser {
                         catalog.swap(new Transaction().delete(expired.get(index).unchanged())));
     }
 
-    /** Returns whether the segment is left in one form, without these shares. Another cleaner may get in the way. */
-    private boolean erase(long claim, List<Versioned<Erasure>> erasures, PackShares.Choice choice, long leastForm) {
-        byte[] saved = saveAgain(claim, erasures, leastForm, segment -> without(choice, segment));
-        return saved != null && !scheduler.await(scheduler.compute(() -> PackShares.has(saved, choice)));
-    }
-
     /**
-     * Saves a segment's next form, unless that would be the same, and deletes the earlier ones.
+     * Saves a segment's next form, unless that would be the same, and deletes the earlier ones. Two cleaners at once can
+     * leave forms that have different packs, so the next has those of all.
      *
      * @param erasures all that are recorded
-     * @return its latest form, which is empty if it has none, or null if that can't be read
+     * @return its only form, which is empty if it has none. Null if that can't be read, or if another is left
      */
-    private byte @Nullable [] saveAgain(
+    private @Nullable Form saveAgain(
             long claim, List<Versioned<Erasure>> erasures, long leastForm, UnaryOperator<byte[]> change) {
         List<Listed> forms =
                 Listings.byOwner(scheduler, store, ObjectNames.segment(claim)).getOrDefault(claim, List.of());
+        if (forms.isEmpty()) {
+            return new Form(new Listed(ObjectNames.segment(claim), 0), new byte[0]);
+        }
         long bytes = forms.stream().mapToLong(Listed::length).max().orElse(0);
         return workspace
                 .with(
@@ -251,31 +259,38 @@ final class Eraser {
                 .orElse(null);
     }
 
-    private byte @Nullable [] saveAgain(
+    private @Nullable Form saveAgain(
             List<Listed> forms, List<Versioned<Erasure>> erasures, long leastForm, UnaryOperator<byte[]> change) {
         List<Listed> older = new ArrayList<>(forms);
         byte[] content = null;
         AlmanacException loss = null;
+        boolean hasGrown = false;
         for (Listed form : forms.reversed()) {
+            byte[] later = content;
             try {
-                content = read(form);
-                if (content != null) {
-                    break;
+                byte[] bytes = read(form);
+                if (bytes == null) {
+                    older.remove(form);
+                } else if (later == null) {
+                    content = bytes;
+                } else {
+                    content = scheduler.await(scheduler.compute(() -> PackShares.withSharesOf(later, bytes)));
+                    hasGrown |= content != later;
                 }
-                older.remove(form);
             } catch (AlmanacException e) {
-                loss = requireLoss(e);
+                requireLoss(e);
+                loss = later == null ? e : loss;
             }
         }
         if (content == null) {
             if (loss != null) {
                 throw loss;
             }
-            return forms.isEmpty() ? new byte[0] : null;
+            return null;
         }
         byte[] latest = content;
-        // More may have been erased in a later form that is damaged.
-        boolean isStale = loss != null;
+        // More may have been erased in a later form that is damaged, and less in an earlier one.
+        boolean isStale = loss != null || hasGrown;
         byte[] changed = scheduler.await(
                 scheduler.compute(() -> change.apply(isStale ? without(sharesOf(erasures), latest) : latest)));
         String name = older.getLast().name();
@@ -286,21 +301,25 @@ final class Eraser {
             older.removeLast();
         }
         if (older.isEmpty()) {
-            return latest;
+            return new Form(new Listed(name, latest.length), latest);
         }
         // One that is only listed may be on one replica. And where the name was taken, the other content may have
         // stayed.
         scheduler.await(store.put(name, changed, ObjectStore.Lane.BULK));
-        byte[] saved = read(new Listed(name, changed.length));
+        Listed next = new Listed(name, changed.length);
+        byte[] saved = read(next);
         if (saved == null) {
             return null;
         }
+        boolean isAlone = true;
         for (Listed form : older) {
             if (isSuperseded(form, saved)) {
                 scheduler.await(store.delete(List.of(form.name())));
+            } else {
+                isAlone = false;
             }
         }
-        return saved;
+        return isAlone ? new Form(next, saved) : null;
     }
 
     /**
@@ -336,14 +355,15 @@ final class Eraser {
     }
 
     private static PackShares.Choice sharesOf(List<Versioned<Erasure>> erasures) {
-        Map<Long, Long> revisions = new HashMap<>();
-        erasures.forEach(
-                erasure -> revisions.merge(erasure.get().tag(), erasure.get().revision(), Math::max));
+        Map<Long, Long> revisions = revisionsByTag(erasures);
         return (tag, revision) -> revision < revisions.getOrDefault(tag, 0L);
     }
 
-    private static Set<Long> generations(List<Versioned<Erasure>> erasures) {
-        return erasures.stream().map(Versioned::generation).collect(Collectors.toSet());
+    private static Map<Long, Long> revisionsByTag(List<Versioned<Erasure>> erasures) {
+        Map<Long, Long> revisions = new HashMap<>();
+        erasures.forEach(
+                erasure -> revisions.merge(erasure.get().tag(), erasure.get().revision(), Math::max));
+        return revisions;
     }
 
     private @Nullable Label labelOf(long owner, List<Listed> objects) {

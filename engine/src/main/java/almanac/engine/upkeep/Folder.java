@@ -2,6 +2,7 @@ package almanac.engine.upkeep;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Node;
+import almanac.engine.catalog.Claims;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Listed;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. A pack is deleted only
  * once its bytes have been read back from the saved segment. Any other pack that can be read stays, and is swept with the segment,
- * unless the {@link Eraser} needs it gone. One that comes back damaged goes once the segment is seen to have it.
+ * unless the {@link Eraser} needs it gone. A damaged one leaves a gap, and goes only if the segment is seen to have it.
  */
 final class Folder {
     /** In the workspace, of steps that hold a segment as it was and as it is saved. */
@@ -75,8 +76,10 @@ final class Folder {
             saveAgain(existing, packs);
         } else if (damaged.isEmpty()) {
             save(ObjectNames.segment(claim), join(packs));
-        } else {
+        } else if (packs.isEmpty()) {
             throw damaged.values().iterator().next();
+        } else {
+            saveWithGaps(claim, packs);
         }
         // Where the name was taken, the other content may have stayed.
         Listed segment = segmentOf(claim);
@@ -93,6 +96,16 @@ final class Folder {
         held.forEach(damaged::remove);
         if (!damaged.isEmpty()) {
             throw damaged.values().iterator().next();
+        }
+    }
+
+    /**
+     * Only in a segment can the sound packs be erased. Another cleaner may be able to read them all, and deletes them once its
+     * segment is saved, so this one gets a name that no other put has.
+     */
+    private void saveWithGaps(long claim, Map<Listed, byte[]> sound) {
+        try (Claims.Held unique = node.claims().open(null)) {
+            save(ObjectNames.nextForm(ObjectNames.segment(claim), unique.id()), join(sound));
         }
     }
 

@@ -149,7 +149,7 @@ class ErasedBytesTest {
             read.release();
             awaitDone(scene);
 
-            assertThat(scene.cluster.objects.names("")).doesNotContain(run, label);
+            assertThat(scene.cluster.objects.names("")).doesNotContain(run).contains(label);
         });
     }
 
@@ -380,6 +380,113 @@ class ErasedBytesTest {
             scene.outside.sleep(MINUTES);
 
             assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    /** One cleaner has filled a gap, and another, which had read the segment before that, has saved a later form. */
+    @Test
+    void earlierFormWithAPackThatTheLatestLacksIsErasedAndThatPackKept() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.send(scene.upload(OTHER, "", "id,a", "k,secret"));
+            scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
+            scene.put("kept", "a=1");
+            String last = scene.cluster.objects.names(ObjectNames.PACKS).getLast();
+            awaitSegment(scene);
+            String first = ObjectNames.segment(ObjectNames.owner(last));
+            assertThat(holding(scene, "secret")).contains(first);
+            scene.cluster.objects.overwrite(
+                    ObjectNames.nextForm(first, 1),
+                    Arrays.copyOf(scene.cluster.objects.saved(first), (int) ObjectNames.sequence(last)));
+
+            purgeOther(scene, "purge");
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(scene.cluster.objects.names(first)).hasSize(1);
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
+        });
+    }
+
+    /** No other pack of its claim was saved, so it makes a segment that the erasure has not seen. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void claimsOnlyPackThatLandsAfterTheErasureIsErased(boolean restarts) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            byte[] content = scene.cluster.objects.saved(holding(scene, "secret").stream()
+                    .filter(name -> name.startsWith(ObjectNames.PACKS))
+                    .findFirst()
+                    .orElseThrow());
+            String late = ObjectNames.pack(closedClaim(scene), 0);
+            scene.delete("k");
+            scene.put("kept", "a=1");
+            purge(scene, "purge");
+            awaitDone(scene);
+            if (restarts) {
+                restartAll(scene);
+            }
+
+            scene.cluster.objects.overwrite(late, content);
+            scene.outside.sleep(MINUTES);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("kept,1");
+        });
+    }
+
+    /** A merge has saved its label and one run. Its builder is then paused, or its put is slow. */
+    @Test
+    void runThatLandsAfterTheErasureIsDeleted() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            long owner = closedClaim(scene);
+            byte[] run = "secret".getBytes(ISO_8859_1);
+            scene.cluster.objects.overwrite(Label.nameOf(owner), Cbor.encode(new Label(TABLE, owner)));
+            scene.cluster.objects.overwrite(ObjectNames.of(new Address.Stored(Address.Kind.RUN, owner, 0)), run);
+            scene.delete("k");
+            purge(scene, "purge");
+            awaitDone(scene);
+            assertThat(holding(scene, "secret")).isEmpty();
+
+            scene.cluster.objects.overwrite(ObjectNames.of(new Address.Stored(Address.Kind.RUN, owner, 1)), run);
+            scene.outside.sleep(MINUTES);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+        });
+    }
+
+    /** The erasure can't end while that pack may have purged rows. If it can be read again, its table has lost nothing. */
+    @Test
+    void soundPacksAreErasedBesideOneThatCannotBeRead() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.send(scene.upload(OTHER, "", "id,a", "k,1"));
+            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k", "a=secret"));
+            scene.replace("", file(2, "1"));
+            scene.put("kept", "a=1");
+            String damaged = scene.cluster.objects.names(ObjectNames.PACKS).getLast();
+            assertThat(holding(scene, "secret")).anyMatch(name -> ObjectNames.owner(name) == ObjectNames.owner(damaged));
+            scene.cluster.objects.condemn(damaged);
+            scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
+            scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", "purge")));
+            scene.outside.sleep(MINUTES);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(scene.cluster
+                            .pointers
+                            .get(Erasure.FAMILY, OTHER.toString())
+                            .isDone())
+                    .isFalse();
+
+            scene.cluster.objects.mend(damaged);
+            awaitDone(scene, OTHER);
+            restartAll(scene);
+            assertThat(scene.rows()).containsExactly("k0,1", "k1,1", "kept,1");
         });
     }
 

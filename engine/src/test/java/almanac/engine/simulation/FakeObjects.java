@@ -117,6 +117,11 @@ final class FakeObjects {
         condemned.add(name);
     }
 
+    /** As when a disk's errors pass. */
+    void mend(String name) {
+        condemned.remove(name);
+    }
+
     /** While set, every read is answered as if all copies were corrupt, as after long read errors. */
     boolean isUnreadable;
 
