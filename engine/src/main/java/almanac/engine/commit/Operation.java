@@ -7,6 +7,7 @@ import almanac.engine.rewrite.Replacement;
 import almanac.engine.upload.ChangedExport;
 import almanac.engine.upload.SmallFile;
 import almanac.engine.upload.Upload;
+import almanac.format.Base;
 import almanac.format.FileLayer;
 import almanac.format.Run;
 import almanac.format.Schema;
@@ -111,6 +112,7 @@ public sealed interface Operation {
             FileLayer file,
             ErasedKeys erased,
             List<Run> notes,
+            List<Base.Past> earlierOrders,
             Purged runs,
             long mostBytesBehind,
             List<PointerStore.Condition> guards)

@@ -55,7 +55,9 @@ public final class PurgeOperations {
             Base.Content content = table.base().content() instanceof Base.Live live
                     ? live.with(purge.file(), purge.notes())
                     : table.base().content();
-            cut(table, content, runs, purge.guards().getFirst().generation());
+            // A commit ends their listings, and may have brought back a row that they lack.
+            List<Base.Past> orders = runs.first() == table.version() ? purge.earlierOrders() : List.of();
+            cut(table, content, orders, runs, purge.guards().getFirst().generation());
             return new Outcome.Erased(runs.first(), table.version());
         });
     }
@@ -86,15 +88,15 @@ public final class PurgeOperations {
         }
         if (draft.generation() > 0) {
             draft.transaction().replace(new DraftPlacement(node, draft).record(), null);
-            cut(table, Base.NONE.content(), Purged.NOTHING, 0);
+            cut(table, Base.NONE.content(), List.of(), Purged.NOTHING, 0);
         }
         return new Outcome.Done();
     }
 
-    private void cut(Table before, Base.Content content, Purged runs, long spared) {
+    private void cut(Table before, Base.Content content, List<Base.Past> orders, Purged runs, long spared) {
         Snapshot was = draft.table().snapshot();
         Base old = draft.table().base();
-        Base base = new Base(old.version(), old.replacedAt(), content, List.of(), was.version());
+        Base base = new Base(old.version(), old.replacedAt(), content, orders, was.version());
         Snapshot snapshot = was.purged(base.encode(), runs.edits(), runs.outcomes(), runs.newestDropped());
         draft.set(new Table(snapshot, base));
         Versioned<Erasure> earlier =

@@ -11,7 +11,7 @@ import almanac.engine.Page;
  * @param passed the rows before the place
  * @param toSkip those from the place on that the listing has given already
  */
-record RowCursor(long version, long stage, long place, long rowSetId, Tally passed, Tally toSkip) {
+record RowCursor(long version, long stage, long place, long layoutId, Tally passed, Tally toSkip) {
     /** Some rows, by their number and the sum of their keys' hashes. */
     record Tally(long rows, long sum) {
         static final Tally NONE = new Tally(0, 0);
@@ -21,8 +21,8 @@ record RowCursor(long version, long stage, long place, long rowSetId, Tally pass
         }
     }
 
-    static RowCursor start(long version, long rowSetId, Tally toSkip) {
-        return new RowCursor(version, 0, 0, rowSetId, Tally.NONE, toSkip);
+    static RowCursor start(long version, long layoutId, Tally toSkip) {
+        return new RowCursor(version, 0, 0, layoutId, Tally.NONE, toSkip);
     }
 
     static RowCursor parse(String text) {
@@ -36,11 +36,11 @@ record RowCursor(long version, long stage, long place, long rowSetId, Tally pass
                 new Tally(numbers[6], numbers[7]));
     }
 
-    RowCursor startingOverIn(long otherRowSetId) {
-        return start(version, otherRowSetId, passed.plus(toSkip.rows(), toSkip.sum()));
+    RowCursor startingOverIn(long otherLayoutId) {
+        return start(version, otherLayoutId, passed.plus(toSkip.rows(), toSkip.sum()));
     }
 
     String text() {
-        return Page.cursor(version, stage, place, rowSetId, passed.rows(), passed.sum(), toSkip.rows(), toSkip.sum());
+        return Page.cursor(version, stage, place, layoutId, passed.rows(), passed.sum(), toSkip.rows(), toSkip.sum());
     }
 }

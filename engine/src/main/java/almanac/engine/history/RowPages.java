@@ -19,6 +19,7 @@ import almanac.format.Overlay;
 import almanac.format.RecordBatch;
 import almanac.format.Records;
 import almanac.format.RowFile;
+import almanac.format.RowSet;
 import almanac.format.Run;
 import almanac.format.Table;
 import almanac.format.Value;
@@ -44,8 +45,12 @@ final class RowPages {
 
     private record Over(Map<Key, Value> entries, Map<Key, Value> differences) {}
 
+    /** A table, with its file in one order. */
+    private record Layout(Table table, long id) {}
+
     private final Node node;
     private final Table table;
+    private final long layoutId;
     private final List<FileRef> rowFiles;
     private final int limit;
     private final List<Map<String, String>> rows = new ArrayList<>();
@@ -56,27 +61,37 @@ final class RowPages {
     private Tally toSkip = Tally.NONE;
     private int skippingReads;
 
-    private RowPages(Node node, Table table, int limit, Charge charge) {
+    private RowPages(Node node, Layout layout, int limit, Charge charge) {
         this.portions = new Portions(node.layers(), charge);
         this.node = node;
-        this.table = table;
+        this.table = layout.table();
+        this.layoutId = layout.id();
         this.rowFiles = table.base().file().rowSet().files();
         this.limit = PageCost.ofStoredRows(charge, table, limit);
         this.nameBytes =
                 table.schema().columns().stream().mapToLong(String::length).sum();
     }
 
-    /** The page at a cursor, or the first. */
+    /** The page at a cursor, or the first. A listing whose layout is gone tries those that are left, from the oldest. */
     static Page<Map<String, String>> read(
             Node node, Table table, @Nullable RowCursor cursor, int limit, Charge charge) {
-        long ownId = table.base().file().rowSet().id();
-        RowCursor from = cursor == null ? RowCursor.start(table.version(), ownId, Tally.NONE) : cursor;
-        Table laidOut = laidOutIn(from.rowSetId(), table, node.snapshots());
-        long id = laidOut.base().file().rowSet().id();
-        return new RowPages(node, laidOut, limit, charge).from(id == from.rowSetId() ? from : from.startingOverIn(id));
+        Layout present = new Layout(table, table.base().file().rowSet().id());
+        RowCursor from = cursor == null ? RowCursor.start(table.version(), present.id(), Tally.NONE) : cursor;
+        List<Layout> layouts = layoutsBackTo(from.layoutId(), present, node.snapshots());
+        Layout layout = layouts.removeLast();
+        Page<Map<String, String>> page = new RowPages(node, layout, limit, charge)
+                .from(layout.id() == from.layoutId() ? from : from.startingOverIn(layout.id()));
+        if (page != null) {
+            return page;
+        }
+        if (layouts.isEmpty()) {
+            throw reordered();
+        }
+        return new Page<>(List.of(), from.startingOverIn(layouts.getLast().id()).text());
     }
 
-    private Page<Map<String, String>> from(RowCursor start) {
+    /** Null if the rows that it has skipped are not those that the listing has given. */
+    private @Nullable Page<Map<String, String>> from(RowCursor start) {
         if (start.stage() < 0 || start.stage() > rowFiles.size()) {
             throw Page.badCursor();
         }
@@ -88,6 +103,9 @@ final class RowPages {
                 return pageUpTo(stage, place);
             }
             place = addFrame(rowFiles.get(stage), place);
+            if (isAstray()) {
+                return null;
+            }
         }
         do {
             skippingReads += isSkipping() ? 1 : 0;
@@ -102,11 +120,11 @@ final class RowPages {
                             at.hash(), new StoredRow(table.schema(), at.key().text(), at.cells())),
                     Page::cursor);
             rest.items().stream().filter(row -> pass(row.hash())).forEach(row -> rows.add(row.row()));
+            if (isAstray()) {
+                return null;
+            }
             if (rest.next() == null) {
-                if (isSkipping()) {
-                    throw reordered();
-                }
-                return new Page<>(rows, null);
+                return isSkipping() ? null : new Page<>(rows, null);
             }
             place = Page.numbers(rest.next(), 1)[0];
         } while (rows.isEmpty() && !isFull());
@@ -114,8 +132,7 @@ final class RowPages {
     }
 
     private Page<Map<String, String>> pageUpTo(long stage, long place) {
-        long rowSetId = table.base().file().rowSet().id();
-        return new Page<>(rows, new RowCursor(table.version(), stage, place, rowSetId, passed, toSkip).text());
+        return new Page<>(rows, new RowCursor(table.version(), stage, place, layoutId, passed, toSkip).text());
     }
 
     /** Counts a row, and returns whether the listing has yet to give it. */
@@ -125,10 +142,11 @@ final class RowPages {
             return true;
         }
         toSkip = toSkip.plus(-1, -hash);
-        if (!isSkipping() && toSkip.sum() != 0) {
-            throw reordered();
-        }
         return false;
+    }
+
+    private boolean isAstray() {
+        return !isSkipping() && toSkip.sum() != 0;
     }
 
     private boolean isSkipping() {
@@ -140,20 +158,23 @@ final class RowPages {
                 + " that this listing was reading are gone. Start again without a cursor.");
     }
 
-    /**
-     * The table with its file as it lay in the row set with that id. If the history no longer has that, as it lay first,
-     * which after a purge is in the order from before.
-     */
-    private static Table laidOutIn(long rowSetId, Table table, Snapshots snapshots) {
-        Table laidOut = table;
+    /** The ways in which the table's file has lain under this base, from the newest to the one with that id, or to the oldest. */
+    private static List<Layout> layoutsBackTo(long id, Layout present, Snapshots snapshots) {
+        Table table = present.table();
+        List<Layout> layouts = new ArrayList<>(List.of(present));
         for (Base.Past past : table.base().past()) {
             FileRef stored = past.version() == table.base().version() ? past.beforeFold() : null;
-            if (stored != null && laidOut.base().file().rowSet().id() != rowSetId) {
-                laidOut = snapshots.withBase(
+            if (stored != null && layouts.getLast().id() != id) {
+                Table earlier = snapshots.withBase(
                         table.snapshot().move(stored, UnaryOperator.identity(), UnaryOperator.identity()));
+                RowSet rowSet = earlier.base().file().rowSet();
+                // A purge gives earlier orders over its own row files.
+                boolean isShared = !rowSet.isEmpty()
+                        && rowSet.equals(layouts.getLast().table().base().file().rowSet());
+                layouts.add(new Layout(earlier, isShared ? new RowSet(List.of(stored)).id() : rowSet.id()));
             }
         }
-        return laidOut;
+        return layouts;
     }
 
     /** Returns the place of the next row, or 0 at the file's end. */

@@ -7,6 +7,7 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Horizon;
 import almanac.engine.commit.KeyedWrites;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
@@ -23,9 +24,13 @@ import almanac.engine.storage.ObjectWriter;
 import almanac.engine.task.Permits;
 import almanac.engine.upkeep.Compactor;
 import almanac.format.Address;
+import almanac.format.Base;
 import almanac.format.FileLayer;
+import almanac.format.FileRef;
+import almanac.format.Layer;
 import almanac.format.Run;
 import almanac.format.Table;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -120,6 +125,7 @@ public final class Purges {
                 first.file().differences().isEmpty()
                         ? kept(name, first.file())
                         : rewritten(name, table, first.file(), claim, objects));
+        List<Base.Past> orders = earlierOrders(table, deleted, objects);
         Staging staging = new Staging(node, name, claim.guard());
         for (int round = 0; round < ROUNDS && deleted != null; round++) {
             runs.edits().stream().map(Run::files).forEach(staging::add);
@@ -134,6 +140,7 @@ public final class Purges {
                         deleted.file(),
                         deleted.erased(),
                         deleted.notes(),
+                        orders,
                         runs,
                         mostBytes,
                         List.of(claim.guard(), noOtherPurge));
@@ -165,13 +172,57 @@ public final class Purges {
         if (folded.rowSet().isEmpty()) {
             return folded;
         }
-        Run changed = Compactor.merge(
+        return withLast(folded, file.layers(), table, objects);
+    }
+
+    /** The same file, with the rows that stand in these layers as its only difference. */
+    private FileLayer withLast(FileLayer file, List<Layer> layers, Table table, ObjectWriter objects) {
+        Run last = Compactor.merge(
                 node,
-                file.layers(),
+                layers,
                 table.hash(),
                 () -> objects,
                 (_, _) -> at -> !at.value().kind().deletes());
-        return changed.isEmpty() ? folded : folded.withDifferences(List.of(changed));
+        return file.withDifferences(last.isEmpty() ? List.of() : List.of(last));
+    }
+
+    /**
+     * A listing of this version may have begun before a fold, and so give last the rows that were then in keyed files. It gets
+     * a base with those as its difference, unless the store is short of room or no longer has them.
+     */
+    private List<Base.Past> earlierOrders(Table table, DeletedRows deleted, ObjectWriter objects) {
+        List<Base.Past> orders = new ArrayList<>();
+        if (deleted.file().rowSet().isEmpty() || !node.store().hasRoomForUploads()) {
+            return orders;
+        }
+        long since = Math.max(
+                table.snapshot().commit().revision(),
+                Horizon.of(node.catalog()).history().expiredBefore());
+        for (Base.Past past : table.base().past()) {
+            FileRef stored = past.beforeFold();
+            if (stored != null && past.version() == table.base().version() && past.endRevision() >= since) {
+                try {
+                    FileRef base = inOrderOf(stored, table, deleted, objects);
+                    orders.add(new Base.Past(past.version(), List.of(), past.endRevision(), base));
+                } catch (RuntimeException e) {
+                    if (!Damage.isLoss(e)) {
+                        throw e;
+                    }
+                }
+            }
+        }
+        return orders;
+    }
+
+    private FileRef inOrderOf(FileRef beforeFold, Table table, DeletedRows deleted, ObjectWriter objects) {
+        Base was = Base.decode(node.await(node.files().readOnce(beforeFold, Lane.BULK)));
+        List<Layer> layers = FileLayer.layersOf(deleted.erased().differences());
+        layers.addAll(was.file().layers());
+        // No committer places the files of a base that is past.
+        FileLayer file = withLast(deleted.file(), layers, table, objects)
+                .map(data -> data.address() instanceof Address.Inline ? objects.save(Address.Kind.RUN, data) : data);
+        Base base = new Base(was.version(), was.replacedAt(), Base.Live.of(table.schema(), file), List.of(), 0);
+        return objects.save(Address.Kind.RUN, base.encode());
     }
 
     /**

@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -17,7 +18,6 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.format.Base;
 import almanac.format.FileLayer;
 import almanac.format.Snapshot;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,15 +142,52 @@ class ListingsAcrossPurgesTest {
         });
     }
 
+    /** A purge in a store that is short of room saves no earlier order. */
     @Test
     void listingWhoseRowsComeInAnotherOrderNowGetsNoWrongPage() {
-        Scene.aged(scene -> Scene.assertRefused(ErrorCode.VERSION_EXPIRED, acrossAFoldAndAPurge(scene)::rest));
+        Scene.aged(scene -> {
+            Listing listing = acrossAFold(scene, 1);
+            scene.cluster.objects.hasRoom = false;
+            purge(scene, "purge");
+
+            Scene.assertRefused(ErrorCode.VERSION_EXPIRED, listing::rest);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,false", "1,true", "40,true", "90,false", "90,true"})
+    void listingsGoOnAcrossAFoldAndThenAPurge(int pagesBefore, boolean erasesRows) {
+        Scene.aged(scene -> {
+            Listing earlier = erasesRows ? acrossAFold(scene, pagesBefore, "k7", "k500") : acrossAFold(scene, pagesBefore);
+            Listing later = new Listing(scene, 10).read(pagesBefore);
+            List<String> rows = scene.rows();
+
+            purge(scene, "first");
+            awaitErased(scene, () -> {});
+            Listing last = new Listing(scene, 10).read(pagesBefore);
+            List.of(earlier, later).forEach(listing -> listing.read(3));
+            purge(scene, "second");
+            awaitErased(scene, () -> {});
+
+            List.of(earlier, later, last)
+                    .forEach(listing -> assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(rows));
+        });
     }
 
     @Test
-    @KnownBug("listing-across-a-reordering-purge")
-    void listingGoesOnAcrossAFoldAndThenAPurge() {
-        Scene.aged(scene -> assertThatCode(acrossAFoldAndAPurge(scene)::rest).doesNotThrowAnyException());
+    void earlierOrderHasNoErasedRowAndGoesWithTheNextPurge() {
+        Scene.aged(scene -> {
+            acrossAFold(scene, 1, "k7");
+            purge(scene, "first");
+            awaitErased(scene, () -> {});
+            assertThat(storeHas(scene, "k7")).isFalse();
+            assertThat(storeHas(scene, "k8")).isTrue();
+
+            scene.delete("k8");
+            purge(scene, "second");
+            awaitErased(scene, () -> {});
+            assertThat(storeHas(scene, "k8")).isFalse();
+        });
     }
 
     @Test
@@ -179,23 +216,29 @@ class ListingsAcrossPurgesTest {
         });
     }
 
-    private static Listing acrossAFoldAndAPurge(Scene scene) {
+    private static Listing acrossAFold(Scene scene, int pagesBefore, String... deleted) {
         scene.auditor.stop();
         scene.replace("", file(ROWS, VALUE));
         Network.Hold fold = scene.network.holdRequests(Scene.starting("Fold"));
         merge(scene, IntStream.range(0, ROWS / 8));
         merge(scene, IntStream.range(ROWS / 8, ROWS / 4));
-        Listing listing = new Listing(scene, 10).read(1);
+        Stream.of(deleted).forEach(scene::delete);
+        Listing listing = new Listing(scene, 10).read(pagesBefore);
         fold.release();
         awaitFold(scene);
-        purge(scene, "purge");
         return listing;
+    }
+
+    /** Whether any object has the value that a merge gave to that key. */
+    private static boolean storeHas(Scene scene, String key) {
+        return scene.cluster.objects.names("").stream()
+                .anyMatch(name -> new String(scene.cluster.objects.saved(name), ISO_8859_1).contains(key + "m"));
     }
 
     private static void merge(Scene scene, IntStream rows) {
         scene.replace(
                 "mode=merge",
-                Stream.concat(Stream.of("id,a"), rows.mapToObj(row -> "k" + row + ",m" + VALUE))
+                Stream.concat(Stream.of("id,a"), rows.mapToObj(row -> "k" + row + ",k" + row + "m" + VALUE))
                         .toArray(String[]::new));
     }
 
