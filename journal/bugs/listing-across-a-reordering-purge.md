@@ -5,7 +5,7 @@ State: open
 
 ## Who found it
 
-A model, while it fixed listing-across-a-purge.md. Another model fixed three of the four cases.
+A model, while it fixed listing-across-a-purge.md. Other models fixed the cases below.
 
 ## How it showed
 
@@ -14,7 +14,8 @@ The next page of a listing of the current version got 410, if during the listing
 1. a purge took a large table below 32 MiB (fixed);
 2. a purge wrote a small table anew that its differences took above that (fixed);
 3. a fold followed a purge before the next page was asked for (fixed);
-4. a purge followed a fold, with no commit since the listing began (open).
+4. a purge followed a fold, with no commit since the listing began (fixed);
+5. the same, and that fold took a large table below 32 MiB (open).
 
 No wrong page is given.
 
@@ -31,13 +32,18 @@ A cursor whose files are gone starts over in the oldest layout that the history 
 
 A table that a purge has shrunk keeps an index on its copies until its next fold or whole upload. One that a purge makes large is stored twice until the fold that is due at once.
 
-## What was tried for the fourth
+## Fix of the fourth
 
-It was designed, and not built. After a fold, listings of one version are under way in two orders, and the older rests on the set of keys that the differences had, which is only in files that the purge must erase.
-The purge could write that set again as a second difference, and name it in a further base. But the cleaner keeps a former base's runs only by their age, and the eraser spares only what the table names, so both would need a new rule.
-A mistake there loses data or leaves erased rows, which is worse than a 410. One order for every layout would end it too, but needs an index of the row files, which the store doesn't have.
+After a fold, listings of one version are under way in two orders, and the older rests on the set of keys that the differences had. If no commit has followed the fold, the purge writes that set again, without the erased rows,
+and lists a past base that has it as a difference over the purge's own row files. Both are runs of the purge's claim, so the eraser spares them, the sweep takes them by age, and the next purge erases them. The cleaner needed no new rule.
+
+A listing whose files are gone tries the layouts from the oldest, with an empty page between two. The sum of hashes tells which one fits.
+
+Such a purge writes the folded differences once more. It doesn't if the store has no room for uploads, or has lost them, and the listing then gets 410 as before.
+Writing the whole table in both orders was dropped: it would double what a purge after a nightly file writes and keeps.
 
 ## Tests
 
-In `ListingsAcrossPurgesTest`, `listingGoesOnThoughThePurgeLeavesFewRows` and `listingGoesOnThoughThePurgeMakesItsTableALargeOne` failed before the fix. `listingGoesOnAcrossAFoldAndThenAPurge` is expected to fail, and
-`listingWhoseRowsComeInAnotherOrderNowGetsNoWrongPage`, which now has the fourth case in place of the first, shows the 410.
+In `ListingsAcrossPurgesTest`, `listingGoesOnThoughThePurgeLeavesFewRows`, `listingGoesOnThoughThePurgeMakesItsTableALargeOne` and the first case of `listingsGoOnAcrossAFoldAndThenAPurge` failed before their fixes.
+`earlierOrderHasNoErasedRowAndGoesWithTheNextPurge` guards the erasure. `listingWhoseRowsComeInAnotherOrderNowGetsNoWrongPage`, which now has a store without room, shows the 410.
+`listingGoesOnAcrossAFoldThatLeavesFewRowsAndThenAPurge` is expected to fail.

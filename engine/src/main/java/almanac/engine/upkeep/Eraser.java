@@ -128,7 +128,9 @@ final class Eraser {
     void eraseShares(
             List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments, long endBefore, long untilMillis) {
         if (!isMidway || pass.stream().allMatch(erasure -> erasure.get().isDone())) {
-            if (!revisionsByTag(pass).entrySet().containsAll(revisionsByTag(erasures).entrySet())) {
+            if (!revisionsByTag(pass)
+                    .entrySet()
+                    .containsAll(revisionsByTag(erasures).entrySet())) {
                 passed.clear();
             }
             pass = erasures;

@@ -470,7 +470,8 @@ class ErasedBytesTest {
             scene.replace("", file(2, "1"));
             scene.put("kept", "a=1");
             String damaged = scene.cluster.objects.names(ObjectNames.PACKS).getLast();
-            assertThat(holding(scene, "secret")).anyMatch(name -> ObjectNames.owner(name) == ObjectNames.owner(damaged));
+            assertThat(holding(scene, "secret"))
+                    .anyMatch(name -> ObjectNames.owner(name) == ObjectNames.owner(damaged));
             scene.cluster.objects.condemn(damaged);
             scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
             scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", "purge")));

@@ -18,6 +18,7 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.format.Base;
 import almanac.format.FileLayer;
 import almanac.format.Snapshot;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,8 @@ class ListingsAcrossPurgesTest {
     @CsvSource({"1,false", "1,true", "40,true", "90,false", "90,true"})
     void listingsGoOnAcrossAFoldAndThenAPurge(int pagesBefore, boolean erasesRows) {
         Scene.aged(scene -> {
-            Listing earlier = erasesRows ? acrossAFold(scene, pagesBefore, "k7", "k500") : acrossAFold(scene, pagesBefore);
+            Listing earlier =
+                    erasesRows ? acrossAFold(scene, pagesBefore, "k7", "k500") : acrossAFold(scene, pagesBefore);
             Listing later = new Listing(scene, 10).read(pagesBefore);
             List<String> rows = scene.rows();
 
@@ -171,6 +173,32 @@ class ListingsAcrossPurgesTest {
 
             List.of(earlier, later, last)
                     .forEach(listing -> assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(rows));
+        });
+    }
+
+    @Test
+    @KnownBug("listing-across-a-reordering-purge")
+    void listingGoesOnAcrossAFoldThatLeavesFewRowsAndThenAPurge() {
+        Scene.aged(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(75, VALUE));
+            Network.Hold fold = scene.network.holdRequests(Scene.starting("Fold"));
+            for (int from = 0; from < 40; from += 20) {
+                Stream<String> shorter = IntStream.range(from, from + 20).mapToObj(row -> "k" + row + ",m");
+                scene.replace(
+                        "mode=merge", Stream.concat(Stream.of("id,a"), shorter).toArray(String[]::new));
+            }
+            if (layer(scene).rowSet().isEmpty() || layer(scene).differences().isEmpty()) {
+                throw new IllegalStateException("the table is not a large one with differences");
+            }
+            Listing listing = new Listing(scene, 10).read(1);
+            fold.release();
+            awaitFold(scene);
+
+            purge(scene, "purge");
+
+            assertThatCode(listing::rest).doesNotThrowAnyException();
+            assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(scene.rows());
         });
     }
 
