@@ -277,7 +277,7 @@ final class Eraser {
                     content = bytes;
                 } else {
                     content = scheduler.await(scheduler.compute(() -> PackShares.withSharesOf(later, bytes)));
-                    hasGrown |= content != later;
+                    hasGrown |= !Arrays.equals(content, later);
                 }
             } catch (AlmanacException e) {
                 requireLoss(e);
