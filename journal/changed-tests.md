@@ -5,7 +5,7 @@ A model that had written none of these changes checked whether each test is as s
 | Test | Verdict |
 |---|---|
 | `HardQuotasTest` | As strict. One case is the former expected failure, word for word. Another wanted a refused name's pointer gone within seconds, which a retry's promise forbids. It now wants that after the outcome has expired, and one more record gone at once |
-| `SmallUploadsTest.smallFileTakesOneSwapAndKeepsEdits` | Narrower, and left so. It counts swaps only once the committer's mirror has the new table's placement. Without that wait, 0 of 60 seeds fail on 473963f, 79 of 200 before the fix of the quotas, and 40 of 200 after it. A bisection led to the fix of restarted-clock-settles-early.md, which adds a swap at a node's start and probably only shifts the timing. The extra swap is a conflict that is tried again, just after a table is made, and changes no outcome |
+| `SmallUploadsTest.smallFileTakesOneSwapAndKeepsEdits` | Was narrower, by a wait for the committer's mirror. It is as it first was again, since [the committer now waits](bugs/second-swap-after-a-new-table.md) |
 | `LateBatchTest` | As strict. With the default patience the new repeats would have passed it whatever a late batch does. With the longer one, it fails if a late batch is split at once, which was tried |
 | `EmptyStoresTest` | As strict, by reading. The former expected failure keeps its assertion, and also wants no folder marked and the real disks to work again. Its first case would be stronger if it read the table after the healing that its name speaks of, without the real disk |
 | The page's tests | As strict, by reading. Steps were added for the page's new questions and for Find keeping its text. One test wanted an export taken for one without a question, which was the bug: its checks of the stored rows stay |

@@ -85,7 +85,8 @@ public record Node(
                 layers,
                 new FileRows(id, scheduler, calls, members, catalog, layers),
                 new Snapshots(scheduler, files, settings),
-                new Workspace(scheduler, 2 * settings.cacheBytes()));
+                new Workspace(
+                        scheduler, 2 * settings.cacheBytes(), settings.sizes().smallStepBytes()));
     }
 
     public Settings.Sizes sizes() {

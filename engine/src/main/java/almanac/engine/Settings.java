@@ -50,6 +50,16 @@ public record Settings(
             int differencePercent) {
         public static final Sizes DEFAULT =
                 new Sizes(256 << 10, 128 << 10, 2 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20, 20);
+
+        /** An upload with up to this much of records waits for no other tenant's heavy steps. */
+        public int smallUploadBytes() {
+            return keyedBytes / 8;
+        }
+
+        /** The most that one of its steps holds. */
+        public int smallStepBytes() {
+            return 4 * smallUploadBytes();
+        }
     }
 
     /** What holds where neither an upload nor its table says otherwise. */

@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lends out the memory of a {@link Workspace}. Owners take turns, and each gets at most half, or one step that needs more.
- * Light steps also have a reserve, so that heavy ones which are slow don't hold them up. Any thread.
+ * Light steps also have a reserve, so that heavy ones which are slow don't hold them up. So have the steps of a small
+ * upload, unless their owner holds its half already. Any thread.
  */
 public final class Leases {
     /** The reserve is this part of the rest, and a light step at most this part of the reserve. */
@@ -19,15 +21,22 @@ public final class Leases {
 
     private final Pool main;
     private final Pool reserve;
+    private final long smallBytes;
 
-    public Leases(long bytes) {
-        main = new Pool(bytes);
-        reserve = new Pool(bytes / RESERVE_PART);
+    /** {@code smallBytes} is the most that a step of a small upload takes. If the reserve has less, it runs alone there. */
+    public Leases(long bytes, long smallBytes) {
+        this.main = new Pool(bytes);
+        this.reserve = new Pool(bytes / RESERVE_PART);
+        this.smallBytes = smallBytes;
     }
 
     /** Without the reserve. */
     public long bytes() {
         return main.bytes;
+    }
+
+    long smallBytes() {
+        return smallBytes;
     }
 
     /**
@@ -36,9 +45,9 @@ public final class Leases {
      * @param isPrompt whether edits wait for it. Then it is light if the reserve can hold it at all
      */
     public synchronized Lease ask(String owner, long bytes, boolean isPrompt) {
-        Lease lease = new Lease(owner, Math.min(bytes, main.bytes));
+        Lease lease = new Lease(owner, bytes, bytes <= (isPrompt ? reserve.bytes : reserve.bytes / RESERVE_PART));
         main.enqueue(lease);
-        if (bytes <= (isPrompt ? reserve.bytes : reserve.bytes / RESERVE_PART)) {
+        if (lease.isLight || bytes <= smallBytes) {
             reserve.enqueue(lease);
         }
         admit();
@@ -48,20 +57,26 @@ public final class Leases {
     private void admit() {
         boolean granted = true;
         while (granted) {
-            granted = reserve.grantNext() || main.grantNext();
+            granted = reserve.grantNext(this::mayUseReserve) || main.grantNext(_ -> true);
         }
+    }
+
+    private boolean mayUseReserve(Lease lease) {
+        return lease.isLight || main.heldBy(lease.owner) < main.bytes / 2;
     }
 
     /** A place in the queue, and then the memory. Closing it gives up either. */
     public final class Lease implements AutoCloseable {
         private final String owner;
         private final long bytes;
+        private final boolean isLight;
         private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
         private @Nullable Pool lender;
 
-        private Lease(String owner, long bytes) {
+        private Lease(String owner, long bytes, boolean isLight) {
             this.owner = owner;
             this.bytes = bytes;
+            this.isLight = isLight;
         }
 
         public CompletableFuture<Boolean> granted() {
@@ -73,7 +88,7 @@ public final class Leases {
             synchronized (Leases.this) {
                 leaveQueues();
                 if (lender != null) {
-                    lender.note(owner, -bytes);
+                    lender.note(owner, -lender.counted(this));
                     lender = null;
                 }
                 admit();
@@ -106,19 +121,19 @@ public final class Leases {
         }
 
         /** The owner whose turn it is keeps it until its step fits, so that small steps can't starve a large one. */
-        boolean grantNext() {
+        boolean grantNext(Predicate<Lease> isEntitled) {
             Lease next = waiting.values().stream()
-                    .map(SequencedSet::getFirst)
+                    .flatMap(line -> line.stream().filter(isEntitled).limit(1))
                     .filter(this::isWithinShare)
                     .findFirst()
                     .orElse(null);
-            if (next == null || next.bytes > freeBytes) {
+            if (next == null || counted(next) > freeBytes) {
                 return false;
             }
             waiting.putLast(next.owner, waiting.remove(next.owner));
             next.leaveQueues();
             next.lender = this;
-            note(next.owner, next.bytes);
+            note(next.owner, counted(next));
             next.granted.complete(true);
             return true;
         }
@@ -131,9 +146,17 @@ public final class Leases {
             });
         }
 
+        long counted(Lease lease) {
+            return Math.min(lease.bytes, bytes);
+        }
+
+        long heldBy(String owner) {
+            return held.getOrDefault(owner, 0L);
+        }
+
         private boolean isWithinShare(Lease lease) {
-            Long own = held.get(lease.owner);
-            return own == null || own + lease.bytes <= bytes / 2;
+            long own = heldBy(lease.owner);
+            return own == 0 || own + counted(lease) <= bytes / 2;
         }
     }
 }

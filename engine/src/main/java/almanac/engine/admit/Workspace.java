@@ -19,9 +19,10 @@ public final class Workspace {
     private final Scheduler scheduler;
     private final Leases leases;
 
-    public Workspace(Scheduler scheduler, long bytes) {
+    /** See {@link Leases#Leases}. */
+    public Workspace(Scheduler scheduler, long bytes, long smallBytes) {
         this.scheduler = scheduler;
-        this.leases = new Leases(bytes);
+        this.leases = new Leases(bytes, smallBytes);
     }
 
     /** For work that is not done by tasks. */
@@ -48,7 +49,9 @@ public final class Workspace {
     /** For work that has records in a sorter throughout. It is told how much it may hold beside them. */
     public <T> T sorting(String owner, long recordBytes, LongFunction<T> work) {
         long sorterBytes = recordBytes * 3 / 2;
-        long spareBytes = Math.clamp(leases.bytes() / 2 - sorterBytes, recordBytes / 2, PARTITION_COPIES * recordBytes);
+        boolean isSmall = PARTITION_COPIES * recordBytes <= leases.smallBytes();
+        long wantedBytes = isSmall ? leases.smallBytes() : leases.bytes() / 2;
+        long spareBytes = Math.clamp(wantedBytes - sorterBytes, recordBytes / 2, PARTITION_COPIES * recordBytes);
         return with(owner, sorterBytes + spareBytes, () -> work.apply(spareBytes));
     }
 

@@ -37,6 +37,10 @@ record DraftPlacement(Node node, Draft draft) {
     }
 
     Versioned<Placement> record() {
+        if (!node.catalog().has(Placement.FAMILY.key(draft.name().toString()))) {
+            // It may have come with this node's own swap, which the mirror doesn't show yet.
+            node.catalog().awaitRevision(draft.generation());
+        }
         return node.catalog().read(Placement.FAMILY, draft.name().toString());
     }
 }

@@ -89,16 +89,29 @@ record Round(
 
     /** What a partition may have to write. Where the rows are known to be wide, all partitions come near it. */
     long partitionBytes(Settings.Sizes sizes) {
-        return sizes.runFileBytes() / (leastBits == 0 ? 2 : PARTITION_SHARE);
+        return isSmall(sizes)
+                ? sizes.smallUploadBytes()
+                : sizes.runFileBytes() / (leastBits == 0 ? 2 : PARTITION_SHARE);
     }
 
     /** About the most memory that a partition takes. It is less only where all the files that it may read are small. */
     long heldBytes(Settings.Sizes sizes, boolean isCommitters) {
-        long readable = table.bytes()
+        long most = isCommitters
+                ? sizes.runFileBytes()
+                : isSmall(sizes) ? sizes.smallStepBytes() : 2L * sizes.runFileBytes();
+        return Math.min(most, COPIES * readableBytes());
+    }
+
+    /** Whether it is a first try between two small files, which is held to a small step. */
+    private boolean isSmall(Settings.Sizes sizes) {
+        return leastBits == 0 && readableBytes() <= 2L * sizes.smallUploadBytes();
+    }
+
+    private long readableBytes() {
+        return table.bytes()
                 + replacement.file().bytes()
                 + Run.bytes(table.base().notes())
                 + Run.bytes(replacement.carried());
-        return Math.min((isCommitters ? 1L : 2L) * sizes.runFileBytes(), COPIES * readable);
     }
 
     /** The same round, once the report is known to stop at that place or before. */

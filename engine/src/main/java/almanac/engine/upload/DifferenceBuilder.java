@@ -32,7 +32,7 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
     Replacement build(Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak, ObjectWriter objects) {
         arrivals.likeness.stop();
         FileLayer file = table.base().file();
-        long room = workshop.roomOver(file, node.sizes());
+        long room = workshop.roomOver(file);
         long bytes = Difference.bytes(file, repeats.rows(), fresh);
         if (room == 0 || (repeats.isEmpty() ? !isLikeKeyedFile(schema, fresh) : bytes > room)) {
             return null;
@@ -45,8 +45,8 @@ record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals a
                         arrivals.staging.add(List.of(saved));
                     }
                 });
-        Difference.Result result = (bytes <= node.sizes().keyedBytes() ? workshop.sorts() : workshop.largeSorts())
-                .with(() -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
+        Difference.Result result = workshop.inTurn(
+                bytes, () -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
         return (repeats.isEmpty() && result.run().bytes() > room)
                         || !workshop.quotaAllows(upload.table(), file, result.run())
                 ? null

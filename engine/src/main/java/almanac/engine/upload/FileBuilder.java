@@ -6,7 +6,6 @@ import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.ObjectWriter;
 import almanac.engine.storage.RunWriter;
-import almanac.engine.task.Permits;
 import almanac.engine.task.Tasks;
 import almanac.format.Address;
 import almanac.format.Duplicate;
@@ -62,13 +61,12 @@ final class FileBuilder {
     }
 
     /** Of a set that {@link #isSmall}. What fits into a pack stays inline. */
-    FileLayer keyed(RowSet rows, boolean endsWithLineBreak, Permits sorts, ObjectWriter objects) {
-        boolean isTiny = rows.recordBytes() <= node.sizes().sliceBytes();
+    FileLayer keyed(RowSet rows, boolean endsWithLineBreak, Workshop workshop, ObjectWriter objects) {
         Supplier<FileRef> build = () -> node.workspace().with(table.tenant(), COPIES * rows.recordBytes(), () -> {
             FileRef file = sort(rows.files());
             return file.length() <= node.sizes().inlineBytes() ? file : objects.save(Address.Kind.BASE, file);
         });
-        FileRef saved = isTiny ? build.get() : sorts.with(build);
+        FileRef saved = workshop.inTurn(rows.recordBytes(), build);
         return FileLayer.keyed(new FileSet(List.of(saved)), endsWithLineBreak);
     }
 

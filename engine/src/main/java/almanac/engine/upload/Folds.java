@@ -136,7 +136,7 @@ public final class Folds {
         FileBuilder builder = new FileBuilder(node, name, Duplicates.REFUSE, seed);
         FileLayer file;
         if (builder.isSmall(rows) && !(isPurge && !source.rowSet().isEmpty() && rows.rows() > 0)) {
-            file = builder.keyed(rows, source.endsWithLineBreak(), workshop.sorts(), objects);
+            file = builder.keyed(rows, source.endsWithLineBreak(), workshop, objects);
             staging.add(file.files());
         } else {
             file = new FileLayer(

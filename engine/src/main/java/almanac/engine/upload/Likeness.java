@@ -82,9 +82,7 @@ final class Likeness {
         }
         Table table = node.table(upload.table());
         FileLayer file = table.base().file();
-        if (file.rowSet().isEmpty()
-                || !hasSameColumns(table, schema)
-                || freshBytes >= workshop.roomOver(file, node.sizes())) {
+        if (file.rowSet().isEmpty() || !hasSameColumns(table, schema) || freshBytes >= workshop.roomOver(file)) {
             stop();
             return chunk;
         }

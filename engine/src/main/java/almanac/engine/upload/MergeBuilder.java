@@ -69,8 +69,7 @@ final class MergeBuilder {
     }
 
     Merged build(RowSet rows, ObjectWriter objects) {
-        boolean isSmall = rows.recordBytes() <= node.sizes().keyedBytes();
-        Run named = (isSmall ? workshop.sorts() : workshop.largeSorts()).with(() -> write(rows, objects));
+        Run named = workshop.mergeInTurn(upload.table().tenant(), rows.recordBytes(), () -> write(rows, objects));
         return new Merged(named, changes);
     }
 

@@ -191,7 +191,7 @@ final class UploadWorkflow {
             }
             return built;
         }
-        if (fitsQuota && run.bytes() <= workshop.roomOver(previous, node.sizes())) {
+        if (fitsQuota && run.bytes() <= workshop.roomOver(previous)) {
             return built;
         }
         upload.check(checkedTable(), built);
@@ -214,7 +214,7 @@ final class UploadWorkflow {
         long seed = checkedTable().snapshot().seed();
         FileBuilder builder = new FileBuilder(node, upload, seed);
         if (builder.isSmall(rows)) {
-            FileLayer file = builder.keyed(rows, endsWithLineBreak, workshop.sorts(), objects);
+            FileLayer file = builder.keyed(rows, endsWithLineBreak, workshop, objects);
             checkRoom(file.bytes());
             return file;
         }

@@ -4,23 +4,28 @@ import almanac.engine.Node;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
 import almanac.engine.admit.Budget;
+import almanac.engine.admit.Workspace;
 import almanac.engine.quota.Quotas;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.task.Permits;
 import almanac.format.FileLayer;
 import almanac.format.Run;
+import java.util.function.Supplier;
 
 /**
  * What all of a builder's uploads share.
  *
- * @param sorts bounds the small tables that are sorted in memory at once
- * @param largeSorts the same for differences that are larger than those, each up to {@code differenceBytes}
+ * @param smallMerges bounds the sorted rows that small merges keep between their steps
+ * @param sorts bounds the keyed files, differences and merges that are sorted in memory at once
+ * @param largeSorts the same for those that are larger than a keyed file, each up to {@code differenceBytes}
  */
 record Workshop(
         UploadWrites writes,
         Quotas quotas,
         Budget budget,
         Outbox outbox,
+        Settings.Sizes sizes,
+        Workspace smallMerges,
         Permits sorts,
         Permits largeSorts,
         long differenceBytes,
@@ -37,6 +42,8 @@ record Workshop(
                 new Outbox(
                         node.scheduler(),
                         Math.max(memoryBytes, 2L * node.sizes().rowFileBytes())),
+                node.sizes(),
+                new Workspace(node.scheduler(), node.sizes().smallStepBytes(), 0),
                 new Permits(node.scheduler(), sorts),
                 new Permits(node.scheduler(), 1),
                 Math.max(memoryBytes, node.sizes().keyedBytes()),
@@ -45,8 +52,22 @@ record Workshop(
                 new PartRecords(node));
     }
 
+    /** A sort of so many bytes of records. A small one takes no turn, since that may be held by one that waits for room. */
+    <T> T inTurn(long recordBytes, Supplier<T> sort) {
+        return recordBytes <= sizes.smallUploadBytes()
+                ? sort.get()
+                : (recordBytes <= sizes.keyedBytes() ? sorts : largeSorts).with(sort);
+    }
+
+    /** The same for a merge, which holds its rows outside the node's workspace too. */
+    <T> T mergeInTurn(String tenant, long recordBytes, Supplier<T> merge) {
+        return recordBytes <= sizes.smallUploadBytes()
+                ? smallMerges.with(tenant, recordBytes * 3 / 2, merge)
+                : inTurn(recordBytes, merge);
+    }
+
     /** How many bytes of records a difference from this file may have. The upload that has more is stored whole. */
-    long roomOver(FileLayer file, Settings.Sizes sizes) {
+    long roomOver(FileLayer file) {
         return Math.min(DifferenceRoom.of(file, sizes).nextBytes(), differenceBytes);
     }
 

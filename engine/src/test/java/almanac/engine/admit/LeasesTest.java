@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LeasesTest {
-    private final Leases leases = new Leases(1600);
+    private final Leases leases = new Leases(1600, 0);
 
     @Test
     void stepOfMoreThanHalfIsCountedWholeAndKeepsItsTurn() {
@@ -43,6 +43,27 @@ class LeasesTest {
         assertThat(leases.ask("c", 100, false).granted()).isDone();
         assertThat(leases.ask("d", 300, true).granted()).isDone();
         assertThat(leases.ask("e", 100, false).granted()).as("past the reserve").isNotDone();
+        assertThat(heavy.granted()).isNotDone();
+    }
+
+    @Test
+    void smallStepsPassTheHeavyOnesOfOthersAndTakeTurnsInTheReserve() {
+        Leases leases = new Leases(1600, 500);
+        leases.ask("a", 1600, false);
+        Leases.Lease own = leases.ask("a", 200, false);
+        Leases.Lease ownLight = leases.ask("a", 100, false);
+        assertThat(ownLight.granted()).isDone();
+        ownLight.close();
+
+        Leases.Lease heavy = leases.ask("b", 501, false);
+        Leases.Lease small = leases.ask("b", 500, false);
+        Leases.Lease next = leases.ask("c", 200, false);
+        assertThat(small.granted()).isDone();
+        assertThat(next.granted()).isNotDone();
+
+        small.close();
+        assertThat(next.granted()).isDone();
+        assertThat(own.granted()).isNotDone();
         assertThat(heavy.granted()).isNotDone();
     }
 

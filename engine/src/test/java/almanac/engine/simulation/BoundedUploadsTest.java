@@ -24,7 +24,6 @@ import almanac.engine.upload.Part;
 import almanac.engine.upload.UploadResult;
 import almanac.format.Keys;
 import almanac.format.Run;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -140,17 +139,19 @@ class BoundedUploadsTest {
     void rebaseAndSortWaitForRoomInTheBuildersWorkspaceAndOtherTenantsDoNot() {
         Scene.small(scene -> {
             patchWideRows(scene);
-            Leases leases = scene.front.engine.node().workspace().leases();
-            Leases.Lease quarter = leases.ask(TABLE.tenant(), leases.bytes() / 4, false);
+            CompletableFuture<Boolean> release = new CompletableFuture<>();
+            scene.front.serve(engine -> engine.node()
+                    .workspace()
+                    .with(TABLE.tenant(), Long.MAX_VALUE, () -> engine.node().await(release)));
 
             CompletableFuture<Long> rebased = scene.start(scene.upload(TABLE, "", file("gone")));
             CompletableFuture<Long> sorted =
-                    scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(1500))));
-            scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(1500))));
+                    scene.start(scene.upload(new TableName("acme", "other"), "", file("y".repeat(5000))));
+            scene.send(scene.upload(new TableName("other", "t"), "", file("y".repeat(5000))));
             scene.outside.sleep(2000);
             assertThat(List.of(rebased, sorted)).noneMatch(CompletableFuture::isDone);
 
-            release(scene.front, List.of(quarter));
+            release.complete(true);
             assertThat(scene.outside.await(rebased)).isEqualTo(3);
             assertThat(scene.outside.await(sorted)).isEqualTo(1);
         });
@@ -173,7 +174,6 @@ class BoundedUploadsTest {
     }
 
     @Test
-    @KnownBug("small-upload-waits")
     void uploadOfOneMegabytePassesAnotherTenantThatHoldsHalfOfTheWorkspace() {
         Scene.small(scene -> {
             patchWideRows(scene);
@@ -185,6 +185,35 @@ class BoundedUploadsTest {
             scene.outside.sleep(2000);
 
             assertThat(upload).as("the other tenant's upload").isCompletedWithValue(1L);
+        });
+    }
+
+    @Test
+    void smallUploadsOfEachKindPassTheSortsThatWaitForAnotherTenantsHeavyWork() {
+        Scene.small(scene -> {
+            TableName other = new TableName("other", "t");
+            scene.send(scene.upload(other, "", file("a".repeat(15_000))));
+            scene.send(scene.edit(other, Edit.Op.PATCH, "k0", "a=ok"));
+            scene.replace("", file("1"));
+            scene.front.engine.node().workspace().leases().ask(TABLE.tenant(), Long.MAX_VALUE, false);
+            List<CompletableFuture<Long>> waiting = List.of(
+                    scene.start(scene.upload(new TableName("acme", "large"), "", file(WIDE))),
+                    scene.start(scene.upload(new TableName("acme", "small"), "", file("y".repeat(15_000)))),
+                    scene.start(scene.upload(TABLE, "mode=merge", file("y".repeat(15_000)))));
+            scene.outside.sleep(5000);
+
+            String[] changed = file("b".repeat(15_000));
+            changed[7] = "k6,2,changed";
+            for (Ask ask : List.of(
+                    scene.upload(other, "", file("b".repeat(15_000))),
+                    scene.upload(other, "", changed),
+                    scene.upload(other, "mode=merge", "id,a,b", "k1,2,merged"),
+                    scene.upload(other, "mode=merge", file("c".repeat(15_000))))) {
+                CompletableFuture<Long> upload = scene.start(ask);
+                scene.outside.sleep(2000);
+                assertThat(upload).isCompleted();
+            }
+            assertThat(waiting).noneMatch(CompletableFuture::isDone);
         });
     }
 

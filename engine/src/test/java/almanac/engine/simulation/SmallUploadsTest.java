@@ -23,11 +23,6 @@ class SmallUploadsTest {
         Scene.small(scene -> {
             scene.send(scene.upload(TABLE, "", file(2, "1")));
             scene.put("k2", "a=edited");
-            // Until its mirror shows the table's placement, the committer's first swap meets a conflict.
-            scene.outside.await(scene.committer().serve(engine -> {
-                engine.node().catalog().sync();
-                return true;
-            }));
             List<String> sent = new ArrayList<>();
             scene.network.watch(message -> sent.add(message.what()));
             assertThat(scene.send(scene.upload(TABLE, "", file(2, "2")))).isEqualTo(3);

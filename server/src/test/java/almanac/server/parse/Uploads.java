@@ -141,7 +141,7 @@ final class Uploads {
     }
 
     static ParallelRowParser parser(int threads, long memoryBytes, Spools spools) {
-        return new ParallelRowParser(threads, threads, memoryBytes, memoryBytes, new Leases(memoryBytes), spools);
+        return new ParallelRowParser(threads, threads, memoryBytes, memoryBytes, new Leases(memoryBytes, 0), spools);
     }
 
     static Dialect dialect(FileFormat format, @Nullable String columns) {
