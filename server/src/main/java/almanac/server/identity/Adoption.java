@@ -47,7 +47,9 @@ public final class Adoption {
                     .formatted(stray.get(), CURE));
         }
         StoredFiles files = new StoredFiles(store);
-        boolean isLossAccepted = ofStore.stream().anyMatch(word -> Admission.isForced(word.standing(), word.tag()));
+        // Objects, but none of the map's, are another cluster's, and its cleaner would delete them.
+        boolean isLossAccepted = ofStore.stream().anyMatch(word -> Admission.isForced(word.standing(), word.tag()))
+                && anyObject(store).isEmpty();
         if (!isLossAccepted
                 && !snapshots.isEmpty()
                 && snapshots.stream().noneMatch(snapshot -> holds(files, snapshot))) {

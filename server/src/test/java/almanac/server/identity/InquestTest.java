@@ -65,6 +65,15 @@ class InquestTest {
     }
 
     @Test
+    void forcedFolderGivesNoOtherClustersObjectsToAMap() {
+        Testimony forced = new Testimony("store-1", null, false, null, Standing.SETTLED, null);
+        store.put(ObjectNames.pack(7, 0), sealed(2), Lane.BULK).join();
+
+        assertThatThrownBy(() -> Adoption.check(mapNaming(sealed(1), 50), store, List.of(forced)))
+                .hasMessageContaining("lacks");
+    }
+
+    @Test
     void storeWithoutAMarkGoesOnlyToTheMapThatWroteIt() {
         byte[] snapshot = sealed(1);
         store.put("base/readme", snapshot, Lane.BULK).join();
