@@ -23,7 +23,7 @@ The store no longer gives such an answer to a process that has seen the mark, so
 - Requests say whether their sender has seen the mark. To such a sender, a store node without one vouches for no absence and for no repair. A node that is starting still gets plain answers, since it needs them to adopt or refuse a store.
 - The eraser doesn't count a segment as dealt with if it was listed and then missing.
 
-A backup never holds the mark. By the code, one that meets an empty store still names sound tables as damaged, leaves them out and fails. It deletes no earlier backup then. That was left, so that a store that has really lost its mark can still be backed up.
+A backup never holds the mark, and [was fixed later](backup-of-an-empty-store.md).
 
 ## Cost
 

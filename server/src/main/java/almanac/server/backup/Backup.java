@@ -126,7 +126,7 @@ public final class Backup {
         PeerNetwork network = PeerNetwork.forOperator(cluster);
         try (Closeable _ = folder.lock();
                 OperatorMap map = new OperatorMap(cluster, network);
-                ClosableObjectStore store = ObjectStores.open(cluster, network);
+                ClosableObjectStore store = ObjectStores.openMarked(cluster, network);
                 CleanerHold hold = new CleanerHold(map)) {
             long startMillis = System.currentTimeMillis();
             OperatorMap.Records records = map.read();

@@ -35,7 +35,7 @@ final class BucketMark implements StoreMarks {
     private final String bucket;
     private final String key;
     private final String holder;
-    private volatile boolean wasHeld;
+    private volatile boolean isExpected;
 
     BucketMark(S3ObjectStore store, S3Settings settings) {
         this.store = store;
@@ -62,13 +62,17 @@ final class BucketMark implements StoreMarks {
         return move(point, false);
     }
 
+    void expect() {
+        isExpected = true;
+    }
+
     /**
      * A server that comes back without its volume takes any put and lacks every object, so a change, a listing or a miss
      * counts only if the mark is beside it. A caller that never had the mark, such as a recovery, isn't held to that.
      */
     void requireStillThere(S3Client client, Consumer<AwsRequestOverrideConfiguration.Builder> limit) {
         try {
-            if (wasHeld) {
+            if (isExpected) {
                 client.headObject(head -> head.bucket(bucket).key(key).overrideConfiguration(limit));
             }
         } catch (NoSuchKeyException _) {
@@ -86,7 +90,7 @@ final class BucketMark implements StoreMarks {
                 if (point.supersedes(held == null ? null : held.point())) {
                     put(client, point, held);
                 } else if (point.sharesEra(requireNonNull(held).point())) {
-                    wasHeld = true;
+                    expect();
                     return true;
                 } else {
                     throw Refusal.of(point, holder, held.point());

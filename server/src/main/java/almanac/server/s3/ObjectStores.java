@@ -28,6 +28,16 @@ public final class ObjectStores {
         return new CompressingStore(store, CompressingStore.isWanted(cluster, usesS3(cluster)));
     }
 
+    /** For a command that reads a running cluster. What a store without a mark lacks, it takes for out of reach, not for lost. */
+    public static CompressingStore openMarked(ClusterConfig cluster, PeerNetwork network) {
+        CompressingStore store = open(cluster, network);
+        network.expectMark(() -> true);
+        if (store.plain() instanceof S3ObjectStore bucket) {
+            bucket.mark().expect();
+        }
+        return store;
+    }
+
     /** The marks of a store that {@link #open} gave. */
     public static StoreMarks marksOf(CompressingStore store, ClusterConfig cluster, Witnesses witnesses) {
         return store.plain() instanceof S3ObjectStore bucket

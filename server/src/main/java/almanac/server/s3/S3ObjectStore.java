@@ -7,7 +7,6 @@ import almanac.engine.ErrorCode;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.task.Troubles;
-import almanac.server.identity.StoreMarks;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.ObjectRules;
 import almanac.server.store.Threads;
@@ -264,7 +263,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
         }
     }
 
-    StoreMarks mark() {
+    BucketMark mark() {
         return mark;
     }
 

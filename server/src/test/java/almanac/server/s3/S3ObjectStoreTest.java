@@ -181,6 +181,16 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     @Test
+    void emptyBucketProvesNoAbsenceToOneWhoExpectsAMark() {
+        try (S3ObjectStore empty = under("never-marked")) {
+            empty.mark().expect();
+
+            assertThatThrownBy(empty.get("pack/a", 0, 1, ObjectStore.Lane.BULK)::join)
+                    .hasMessageContaining("mark is gone");
+        }
+    }
+
+    @Test
     void segmentThatItsNestedFormHidGoesWithThatOrLater() {
         S3Settings settings = S3Settings.of(bucket, KEYS);
         try (S3ObjectStore nesting = under("nested");
