@@ -13,6 +13,8 @@ One pointer node and one store node were lost. Another of each restarted on its 
 
 A model showed the same with a pointer node whose folder had turned read-only before all nodes restarted. It exits at its lock, so the cold start waits for it.
 
+An upgrade from 0.1.0 with one of three store nodes down stops in the same way (folders-4). A store without a mark is checked by its listing, for which no restarted node vouches while a peer is away, and the silent node may be the only one that has a mark.
+
 ## Cause
 
 A restarted node neither votes nor counts as ready until it has caught up from the others.

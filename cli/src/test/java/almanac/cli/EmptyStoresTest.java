@@ -11,8 +11,11 @@ import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.engine.Role;
+import almanac.server.backup.Backup;
+import almanac.server.backup.Tally;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.identity.ForceMark;
 import almanac.server.node.RunningNode;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
@@ -23,9 +26,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +129,40 @@ class EmptyStoresTest {
         cluster.up();
         awaitSettled();
         assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void folderThatWasForcedHoursAgoMustBeForcedAgain(@TempDir Path other) throws Exception {
+        start(4);
+        for (NodeConfig store : threeStores()) {
+            takeDisk(store, store.id());
+        }
+        Installation installation = Installation.in(other);
+        NodeConfig forced = threeStores().getFirst();
+        installation.ok(forceFirstStore() + " --accept-data-loss");
+        new ForceMark(disk(forced)).set(Instant.now().minus(Duration.ofHours(2)));
+
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+
+        cluster.killAll();
+        installation.ok(forceFirstStore() + " --accept-data-loss");
+        cluster.up();
+        awaitSettled();
+        assertThat(createPrices().get("a").row()).contains(Map.of("sku", "a", "price", "1"));
+    }
+
+    @Test
+    void backupTakesNoTableForDamagedThatAnEmptyStoreLacks() throws Exception {
+        start(1);
+        createPrices();
+        NodeConfig store = cluster.config().with(Role.STORE).getFirst();
+        takeDisk(store, store.id());
+        assertThatThrownBy(cluster::up).hasMessageContaining("Put back the disks that belong together");
+
+        Path backups = home.resolve("backups");
+        assertThatThrownBy(() -> Backup.take(cluster.config(), backups, OptionalInt.of(1), new Tally()))
+                .hasMessageContaining("too few store nodes are ready");
+        assertThat(backups).isDirectoryNotContaining("glob:**.backup");
     }
 
     @Test

@@ -189,6 +189,7 @@ public final class ClusterCommands {
             description = {"Let a stopped pointer node start although a member is lost for good.", Force.RISK},
             footer = "  almanac cluster force --cluster prod/cluster.json --id pointer-1 --accept-data-loss")
     static final class Force extends OnDisk {
+        static final String LAPSE = " That lapses unless the cluster starts within an hour.";
         static final String RISK = "After a full stop the pointer nodes wait for all members, to find the newest log."
                 + " Forcing lets a majority go ahead. If one of those has an old or empty disk, saved writes that only"
                 + " the absent members hold are lost, and their versions are given out again.";
@@ -217,10 +218,10 @@ public final class ClusterCommands {
             }
             if (store) {
                 Admission.force(cluster.folderOf(node).resolve("store"));
-                return "From its next start, " + node.id() + " counts as holding its share of the objects.";
+                return "From its next start, " + node.id() + " counts as holding its share of the objects." + LAPSE;
             }
             PointerService.force(cluster, node);
-            return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes.";
+            return "At its next start, " + node.id() + " goes ahead with a majority of the pointer nodes." + LAPSE;
         }
     }
 }

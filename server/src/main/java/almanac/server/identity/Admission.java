@@ -11,6 +11,7 @@ import almanac.server.store.StoreService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,10 +46,12 @@ public final class Admission {
         this.store = store;
         this.standing = Standing.of(folder);
         this.tag = FolderTag.of(folder);
+        endLapsedForce();
     }
 
-    /** Has a stopped node's folder count as holding its share, whatever it lacks. Blocks. */
+    /** Has a stopped node's folder count as holding its share, whatever it lacks, if it is enrolled within an hour. Blocks. */
     public static void force(Path folder) throws IOException {
+        new ForceMark(folder).set(Instant.now());
         Standing.SETTLED.saveIn(folder);
         FolderTag.removeFrom(folder);
     }
@@ -90,6 +93,7 @@ public final class Admission {
 
     /** Takes the folder a step further. Blocks, and is called again and again by one thread at a time. */
     void advance(Node node, StoreService service) {
+        endLapsedForce();
         Point point = witness.point();
         if (point == null || !node.catalog().hasSynced()) {
             return;
@@ -141,10 +145,11 @@ public final class Admission {
         if (tag == null) {
             try {
                 own.saveIn(folder);
+                tag = own;
+                new ForceMark(folder).remove();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            tag = own;
         }
     }
 
@@ -183,6 +188,13 @@ public final class Admission {
     /** Only {@link #force} leaves a folder so, since one settles only once it has a tag. */
     static boolean isForced(Standing standing, @Nullable FolderTag tag) {
         return standing == Standing.SETTLED && tag == null;
+    }
+
+    /** The folder then counts as a lost disk. */
+    private void endLapsedForce() {
+        if (isForced(standing, tag) && !new ForceMark(folder).holds()) {
+            change(Standing.SETTLED, Standing.HEALING);
+        }
     }
 
     /** Being ready isn't enough, since a node also gets so by copying from empty peers. */

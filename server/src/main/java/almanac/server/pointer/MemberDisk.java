@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.format.CorruptFileException;
 import almanac.server.store.Disk;
+import almanac.server.identity.ForceMark;
 import java.io.IOException;
+import java.time.Instant;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -44,12 +46,12 @@ final class MemberDisk {
     private static final int WRITE_BYTES = 1 << 20;
 
     private final Path folder;
-    private final Path forceMark;
+    private final ForceMark forceMark;
     private boolean forceHasEnded;
 
     MemberDisk(Path folder) {
         this.folder = folder;
-        this.forceMark = folder.resolve("force");
+        this.forceMark = new ForceMark(folder);
     }
 
     /** Replaces all that the disk holds, atomically, and returns the new run's folder. */
@@ -169,22 +171,18 @@ final class MemberDisk {
     }
 
     void markForced() throws IOException {
-        Files.createDirectories(folder);
-        Files.write(forceMark, new byte[0]);
+        forceMark.set(Instant.now());
         forceHasEnded = false;
-        syncFolders(folder, 1);
     }
 
     boolean isForced() {
-        return !forceHasEnded && Files.exists(forceMark);
+        return !forceHasEnded && forceMark.holds();
     }
 
     /** It holds for this process even if the mark can't be deleted. */
     void endForce() throws IOException {
         forceHasEnded = true;
-        if (Files.deleteIfExists(forceMark)) {
-            syncFolders(folder, 1);
-        }
+        forceMark.remove();
     }
 
     /** By names alone: a walk would fail on the files that Ratis renames in a folder that is in use. */

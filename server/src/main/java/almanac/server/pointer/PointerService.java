@@ -101,7 +101,7 @@ public final class PointerService implements AutoCloseable {
     }
 
     /**
-     * Lets this stopped node's next start go ahead with a majority of the members in place of all. Swaps that only the
+     * Lets this stopped node's next start, within an hour, go ahead with a majority of the members in place of all. Swaps that only the
      * absent members hold are lost, which can happen only if a present member's disk is also old or empty.
      */
     public static void force(ClusterConfig cluster, NodeConfig node) {

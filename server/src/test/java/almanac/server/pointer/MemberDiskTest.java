@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.PointerStore.Swap;
+import almanac.server.identity.ForceMark;
 import almanac.server.identity.Witness;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +25,22 @@ import org.junit.jupiter.api.io.TempDir;
 class MemberDiskTest {
     @TempDir
     Path folder;
+
+    @Test
+    void overrideCountsOnlyWithinAnHourOfItsCommand() throws IOException {
+        MemberDisk disk = new MemberDisk(folder);
+        disk.markForced();
+        assertThat(disk.isForced()).isTrue();
+
+        for (int minutes : List.of(-90, -30, 90)) {
+            new ForceMark(folder).set(Instant.now().plus(Duration.ofMinutes(minutes)));
+            assertThat(disk.isForced()).isEqualTo(minutes == -30);
+        }
+
+        // As earlier releases left it.
+        Files.write(folder.resolve("force"), new byte[0]);
+        assertThat(disk.isForced()).isFalse();
+    }
 
     @Test
     void tornTailKeepsWhatPrecedesItAndOtherDamageCountsAsEmpty() throws IOException {
