@@ -29,4 +29,4 @@ A dropped table that is really damaged stays among the troubles, and keeps its f
 
 ## Test
 
-`DamagedTablesTest.droppedTableKeepsItsOutcomesThroughReadErrorsThatPass`, which failed before the fix, `droppedTableWhoseSnapshotIsLostCanBeMadeAgain` and `tenantCanBeDeletedWhoseDroppedTableIsLostAndHasAnUpload`.
+`DamagedTablesTest.droppedTableKeepsItsOutcomesThroughReadErrorsThatPass`, which failed before the fix and whose case `commit` fails without the rule for commits, `droppedTableWhoseSnapshotIsLostCanBeMadeAgain` and `tenantCanBeDeletedWhoseDroppedTableIsLostAndHasAnUpload`.

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`StoreChangeWatchTest` has the rule, whose class is new. The whole command has no test in CI: only the tester's script, which needs a small mounted disk, shows it.
+`StoreChangeWatchTest` has the rule, whose class is new. `FullStoreRemovalTest` runs the command, and fails if the leaving node is waited for.

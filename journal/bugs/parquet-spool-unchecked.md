@@ -31,4 +31,4 @@ A checksum and one more copy of each Parquet byte, on the way in and out (not me
 ## Test
 
 `ParquetTest.blockThatTheDiskLostIsItsFailureAndNeverRows`, which fails with the check taken out, and `folderThatCantBeWrittenIsTheDisksFailure`. The tester's two scripts pass.
-The sync of a pipe's copy has no test in the repository, since it takes a mounted disk that loses writes.
+`SourceTest` has the sync of a pipe's copy. It and the second Parquet test were seen to fail with their fixes taken out.

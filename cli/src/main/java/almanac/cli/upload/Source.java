@@ -8,7 +8,6 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -53,10 +52,13 @@ final class Source implements AutoCloseable {
         copy.toFile().deleteOnExit();
         try (FileOutputStream sink = new FileOutputStream(copy.toFile())) {
             stream.transferTo(sink);
-            // Only a sync tells of a write that the disk lost, and the request's digest is of what the disk gives back.
-            sink.getFD().sync();
-        } catch (SyncFailedException e) {
-            throw new IOException("the disk of " + copy.getParent() + " failed to keep a copy of " + name, e);
+            try {
+                // Only a sync tells of a write that the disk lost, and the request's digest is of what the disk gives
+                // back.
+                sink.getChannel().force(false);
+            } catch (IOException e) {
+                throw new IOException("the disk of " + copy.getParent() + " failed to keep a copy of " + name, e);
+            }
         }
         return new Source(name, Files.newInputStream(copy), copy, givenFormat);
     }

@@ -8,15 +8,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.Ids;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.access.Tenant;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
 import almanac.engine.commit.Edit;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Writes;
+import almanac.engine.rewrite.Rebased;
+import almanac.engine.rewrite.Replacement;
 import almanac.engine.task.Troubles;
+import almanac.engine.upload.Upload;
 import almanac.format.FileRef;
 import almanac.format.Snapshot;
 import almanac.format.Table;
@@ -169,13 +174,14 @@ class DamagedTablesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"upkeep", "edit", "retry", "close"})
+    @ValueSource(strings = {"upkeep", "edit", "retry", "close", "commit"})
     void droppedTableKeepsItsOutcomesThroughReadErrorsThatPass(String meanwhile) {
         Scene.largeForADay(scene -> {
             scene.replace("", file(20, "1"));
             Ask edit = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
             long version = scene.send(edit);
             long upload = meanwhile.equals("close") ? openUpload(scene) : 0;
+            Operation commit = meanwhile.equals("commit") ? commitOf(scene, openUpload(scene)) : null;
             scene.drop();
             scene.outside.sleep(100);
             scene.auditor.stop();
@@ -189,6 +195,7 @@ class DamagedTablesTest {
                         scene.call(engine ->
                                 new Writes(engine.node()).send(TABLE, new Operation.Relocate(Long.MAX_VALUE)));
                     case "close" -> scene.call(engine -> engine.builder().log().abort(TABLE, upload));
+                    case "commit" -> scene.call(engine -> new Writes(engine.node()).send(TABLE, commit));
                     case "edit" -> scene.put("k1", "a=3");
                     default -> scene.send(edit);
                 }
@@ -241,6 +248,21 @@ class DamagedTablesTest {
             });
             assertThat(scene.cluster.pointers.get(Tenant.FAMILY, TABLE.tenant()).state())
                     .isEqualTo(Tenant.State.DELETED);
+        });
+    }
+
+    /** What a builder sends once it has built the upload's file, here the table's own again. */
+    private static Operation commitOf(Scene scene, long id) {
+        return scene.call(engine -> {
+            Node node = engine.node();
+            Versioned<Upload> record = node.catalog().read(Upload.FAMILY, Ids.text(id));
+            Table table = node.table(TABLE);
+            return new Operation.CommitUpload(
+                    record.get(),
+                    List.of(record.unchanged()),
+                    Replacement.of(table.schema(), List.of(), table.base().file()),
+                    Rebased.nothing(record.get().terms(node.nowMillis()), false),
+                    null);
         });
     }
 

@@ -19,7 +19,7 @@ class AdmissionTest {
     private final History history = new History();
     private final Point own = history.begin(100);
 
-    /** Each letter is a node: empty, marked, healing, settled, forced, replaced since, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
+    /** Each letter is a node: empty, wiped though the map names its folder, marked, healing, settled, forced, replaced since, replaced before the upgrade (u), of another cluster, or silent (?). Spaces part zones. */
     @ParameterizedTest
     @CsvSource({
         "e, admitted",
@@ -50,6 +50,14 @@ class AdmissionTest {
         "uuuu, refused",
         "uus, admitted",
         "uu?, waits",
+        "w, refused",
+        "wwww, refused",
+        "wwwm, refused",
+        "wwws, refused",
+        "wrhs, refused",
+        "wws, admitted",
+        "wwfs, admitted",
+        "w??s, waits",
         "eee sss, admitted",
         "eee ess, refused",
         "eee eee sss, admitted",
@@ -98,17 +106,17 @@ class AdmissionTest {
 
     private Testimony word(char kind) {
         Point seen = switch (kind) {
-            case 'e', 'f' -> null;
+            case 'e', 'w', 'f' -> null;
             case 'o' -> history.begin(7);
             default -> own;
         };
         Standing standing = switch (kind) {
-            case 'e', 'm', 'u' -> Standing.NEW;
+            case 'e', 'w', 'm', 'u' -> Standing.NEW;
             case 'h' -> Standing.HEALING;
             default -> Standing.SETTLED;
         };
         FolderTag tag = switch (kind) {
-            case 'e', 'f', 'u' -> null;
+            case 'e', 'w', 'f', 'u' -> null;
             case 'r' -> FolderTag.random();
             default -> LAST_USED;
         };
