@@ -17,7 +17,14 @@ A commit's bytes lie in packs and segments with those of other tables. A purge z
 
 ## Fix
 
-None. It needs segments whose zeroed ranges aren't stored, which is a new format for the store, the folder and the eraser. That was not tried, for lack of time. The room does come free once the history has passed, since quiet tables now move out of old segments in a full store too.
+None. It needs segments whose zeroed ranges aren't stored, which is a new format for the store, the folder and the eraser. It would also have to join and erase in one step, since a full store has no room for the joined packs. That was not tried, for lack of time.
+
+A second model weighed two smaller changes, and wrote neither:
+
+- Deleting a pack or segment that holds only purged shares needs no room. But one edit of another table in the same claim keeps all of it. And a store node that was away could bring back a form or a pack with the rows, which only the later form gets deleted today.
+- Holes in the store's files free only whole blocks, and each share leaves a trailer. So small edits would free nothing.
+
+The room does come free once the history has passed, since quiet tables now move out of old segments in a full store too. On three store nodes of 128 MB, filled by one table's edits among those of ten others, it was all back 100 s after a restart with `history_seconds=30`, and the ten were whole. Two of the nodes had no room to catch up until then.
 
 ## Cost
 
