@@ -21,7 +21,7 @@ A dropped table is salvaged only by a write that asks for it, makes the table an
 
 A model that tested this fix found a path that it had left (try10-4): the close of an upload that was open at the drop, which the cleaner sends by itself. Retries of saved edits then got 404, and a restore 410. Now an upload is closed over a loss only while its tenant is being deleted, and committed over one only if it began after the drop and makes the table anew.
 
-What remains: errors that last over a minute on every replica can't be told from a bad sector. A drop, an overwrite, or a write that makes a dropped table anew in that time still gives up what it can't read. The cleaner also deletes an unreadable pack whose claim has a segment, which holds all that a snapshot names.
+What remained ([since narrowed](drop-during-read-errors.md)): errors that last over a minute on every replica can't be told from a bad sector. A drop, an overwrite, or a write that makes a dropped table anew in that time still gives up what it can't read. The cleaner also deletes an unreadable pack whose claim has a segment, which holds all that a snapshot names.
 
 ## Cost
 

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * is overwritten in place, so that it needs no room on a full disk. Then come a CRC32C of all else, and the identity.
  */
 public final class Witness {
-    public static final String FILE = "identity";
+    public static final String FILE = Disk.IDENTITY_FILE;
 
     private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
     private static final int HEAD_BYTES = Long.BYTES + Integer.BYTES;

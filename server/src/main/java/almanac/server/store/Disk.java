@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 
 /** Whole reads and writes, and durable folders. */
 public final class Disk {
+    /** Every folder that is in use has it. */
+    public static final String IDENTITY_FILE = "identity";
+
     private static final long LEAST_FREE_BYTES = 1 << 20;
     static final int READ_ATTEMPTS = 3;
 

@@ -7,7 +7,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,8 +94,15 @@ final class LocalReads {
         });
     }
 
-    /** One round of finding out whether the disk's errors pass. After the rounds of doubt it looks less often. */
-    void rereadUnreadable() {
+    /**
+     * One round of finding out whether the disk's errors pass. After the rounds of doubt it looks less often. They start over
+     * while another file can't be read either, since the fault then lies with the whole disk or this process, and not in the objects.
+     */
+    void rereadUnreadable(Path another) {
+        if (!unreadable.isEmpty() && !diskAnswersFor(another)) {
+            unreadable.replaceAll((_, _) -> 0L);
+            return;
+        }
         unreadable.forEach((stored, rounds) -> {
             if (catalog.isCurrent(stored) && (rounds < ROUNDS_OF_DOUBT || rounds % ROUNDS_OF_DOUBT == 0)) {
                 verify(stored.seal().name(), _ -> {});
@@ -104,6 +113,17 @@ final class LocalReads {
                 unreadable.remove(stored);
             }
         });
+    }
+
+    private static boolean diskAnswersFor(Path file) {
+        try (FileChannel channel = FileChannel.open(file)) {
+            PageCache.writeBack(file);
+            PageCache.forget(file, 0);
+            Disk.read(channel, 0, 1);
+            return true;
+        } catch (IOException e) {
+            return !mayPass(e);
+        }
     }
 
     /** The objects that failed a read, and have been neither replaced nor deleted since. */
@@ -141,6 +161,10 @@ final class LocalReads {
                 // Otherwise it was moved or deleted under the read.
                 if (catalog.isCurrent(stored)) {
                     report(stored, e);
+                    if (e instanceof AccessDeniedException) {
+                        // However long that lasts, it says nothing of the bytes.
+                        unreadable.put(stored, 0L);
+                    }
                     boolean inDoubt = mayPass(e) && unreadable.computeIfAbsent(stored, _ -> 0L) < ROUNDS_OF_DOUBT;
                     return new Wire.Answer(inDoubt ? Wire.Found.UNREADABLE : Wire.Found.CORRUPT, NOTHING);
                 }

@@ -12,6 +12,7 @@ import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class StoreService implements AutoCloseable {
     private final StoreSettings settings;
     private final Troubles troubles;
     private final BooleanSupplier inDoubt;
+    private final Path folder;
     private final LocalObjects objects;
     private final LocalReads reads;
     private final LaneServer prompt;
@@ -67,7 +69,8 @@ public final class StoreService implements AutoCloseable {
         List<Replica> peers =
                 placement.nodes().stream().filter(each -> !each.equals(self)).toList();
         settings = StoreSettings.of(cluster);
-        objects = new LocalObjects(cluster.folderOf(node).resolve("store"), settings);
+        folder = cluster.folderOf(node).resolve("store");
+        objects = new LocalObjects(folder, settings);
         reads = new LocalReads(objects.catalog());
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);
@@ -220,7 +223,7 @@ public final class StoreService implements AutoCloseable {
             repeat("store-follow-" + follower.peerId(), pause, follower::catchUp);
         }
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
-        repeat("store-reread", () -> repairMillis, reads::rereadUnreadable);
+        repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(folder.resolve(Disk.IDENTITY_FILE)));
         repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);
         repeat("store-compact", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::compactLogs);
         repeat("store-strays", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::dropStrays);

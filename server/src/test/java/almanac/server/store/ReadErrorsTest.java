@@ -1,0 +1,89 @@
+package almanac.server.store;
+
+import static almanac.server.store.ObjectStoreContract.contentOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import almanac.reference.KnownBug;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A drop or an overwrite gives up what the store calls corrupt. Here a folder stands for a file that fails every read. */
+class ReadErrorsTest {
+    @TempDir
+    Path folder;
+
+    private Path object;
+    private Path another;
+    private LocalReads reads;
+
+    @BeforeEach
+    void saveAnObject() throws IOException {
+        byte[] content = contentOf("object", 100);
+        ByteBuffer prefix = ByteBuffer.allocate(1000).put(Seal.prefixOf("object", content, 1));
+        byte[] sealed = new byte[prefix.put(content).position()];
+        prefix.get(0, sealed);
+        object = Files.write(folder.resolve("object"), sealed);
+        another = Files.writeString(folder.resolve("another"), "x");
+        Catalog catalog = new Catalog();
+        catalog.add(new Stored.InFile(Seal.verified("object", ByteBuffer.wrap(sealed)), object), _ -> true);
+        reads = new LocalReads(catalog);
+        assertThat(found()).isEqualTo(Wire.Found.YES);
+    }
+
+    @Test
+    void diskThatReadsNothingProvesNoLoss() throws IOException {
+        failReads(object);
+        failReads(another);
+        assertThat(foundAfter(200)).isEqualTo(Wire.Found.UNREADABLE);
+
+        Files.delete(another);
+        Files.writeString(another, "x");
+        assertThat(foundAfter(59)).isEqualTo(Wire.Found.UNREADABLE);
+        assertThat(foundAfter(1)).isEqualTo(Wire.Found.CORRUPT);
+    }
+
+    @Test
+    void lackOfPermissionProvesNoLoss() throws IOException {
+        Files.setPosixFilePermissions(object, Set.of());
+        assumeFalse(Files.isReadable(object), "root may read anything");
+
+        assertThat(foundAfter(200)).isEqualTo(Wire.Found.UNREADABLE);
+    }
+
+    @Test
+    @KnownBug("errors-of-one-file")
+    void longErrorsOfOneFileThatPassWereNeverCalledALoss() throws IOException {
+        byte[] sealed = Files.readAllBytes(object);
+        failReads(object);
+        Wire.Found meanwhile = foundAfter(200);
+        Files.delete(object);
+        Files.write(object, sealed);
+
+        assertThat(found()).isEqualTo(Wire.Found.YES);
+        assertThat(meanwhile).isEqualTo(Wire.Found.UNREADABLE);
+    }
+
+    private static void failReads(Path file) throws IOException {
+        Files.delete(file);
+        Files.createDirectory(file);
+    }
+
+    private Wire.Found foundAfter(int rounds) {
+        found();
+        for (int round = 0; round < rounds; round++) {
+            reads.rereadUnreadable(another);
+        }
+        return found();
+    }
+
+    private Wire.Found found() {
+        return reads.range(new Wire.Range("object", 0, 1)).found();
+    }
+}
