@@ -18,17 +18,18 @@ Dry runs read other short reports so too: with a title of 12 rows and no blank r
 
 ## Fix
 
-The title may have any length within the 32 rows that are judged, and the header may start with a number or a date. Where no rows vouch for a header, it is in doubt if it has
-a tab, or if the file has under 32 rows and it is all names, below a blank row or among lines with spaces. The refusal names `skip_lines=` and `delimiter=`.
+The title may have any length within the 32 rows that are judged, and the header may start with a number or a date. Where no rows vouch for a header, it is in doubt if the file has under
+32 rows, and it has a tab or is all names, below a blank row or among lines with spaces. The refusal names `skip_lines=` and `delimiter=`.
 
 Doubting every row with a separator would refuse lists of user agents or patterns, which the docs accept. So two forms still read as a list, since a list may look just so: a title of 32 rows or more,
 and single words around a line such as `a;b`, with no blank row above it.
 
 ## Cost
 
-A short list in which a value such as `b;c` follows a blank line or stands among values with spaces, and a list with an unquoted tab in its first rows, need `skip_lines=0` or `delimiter=comma`.
+A list of under 32 rows with an unquoted tab, or in which a value such as `b;c` follows a blank line or stands among values with spaces, needs `skip_lines=0` or `delimiter=comma`.
 A test that read such a list unasked now passes `skip_lines=0`.
 
 ## Test
 
 `CsvLayoutsTest.reportIsInDoubtHoweverFewOfItsLinesAreRows`, which failed before the fix, and `listWhoseValuesHoldASeparatorNowAndThenIsOneColumn`. The tester's script passes.
+A first version doubted a tab in a long list too, which `variants` showed to refuse ordinary files.

@@ -86,23 +86,23 @@ final class Preamble {
                 throw doubtfulTitle(rows, at);
             }
         }
-        refuseReportOfFewRows(rows, sample.size() < Top.SAMPLE_ROWS);
+        if (sample.size() < Top.SAMPLE_ROWS) {
+            refuseReportOfFewRows(rows);
+        }
         return 0;
     }
 
     /**
-     * Such a header has no rows to vouch for it. But a list's values hardly hold tabs, and in a file that is seen whole, names
-     * below a blank row or among lines of prose are as likely a header as a value.
+     * Such a header has no rows to vouch for it. But in a short file, cells between tabs, and names below a blank row or among
+     * lines of prose, are as likely a header as a list's value.
      */
-    private static void refuseReportOfFewRows(List<TopRow> rows, boolean seenWhole) {
+    private static void refuseReportOfFewRows(List<TopRow> rows) {
         boolean prose = rows.stream()
                 .anyMatch(row -> row.filled() == 1 && row.content().strip().contains(" "));
         List<Integer> headers = IntStream.range(1, rows.size())
                 .filter(at -> rows.get(at).filled() > 1)
                 .filter(at -> rows.get(at).separator() == '\t'
-                        || (seenWhole
-                                && (prose || followsBlank(rows, at))
-                                && filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)))
+                        || ((prose || followsBlank(rows, at)) && filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)))
                 .boxed()
                 .toList();
         if (!headers.isEmpty()) {
