@@ -17,6 +17,8 @@ That a request never fits is the verdict of one node, and was given without a lo
 
 ## Fix
 
+The first and third points were [since replaced](too-small-reads-as-unknown.md).
+
 - A node that can't hold a keyed write's JSON, and a builder that can't hold a keyed upload in one request, answer 507 `node_too_small`, which leaves the outcome open. So does a builder that can't read the retry of a saved file, which got 422.
 - A committer has the whole request, so it saves its 413 as the key's outcome, unless the key has one.
 - The Java client asks the other nodes. It refuses only if it made the key itself and every attempt was answered so. The page already takes a 507 for an open outcome, and doesn't retry it.
@@ -29,4 +31,4 @@ A keyed write that fits no node gets 507 where it got 413, and a program that re
 
 ## Tests
 
-`SmallNodesTest` of the engine and of the API, and `RetriesTest.writeThatEveryNodeIsTooSmallForIsRefusedUnlessItMayBeARetry`, which failed before the fix. Unequal builders and committers were not tried on a running cluster.
+`SmallNodesTest` of the engine and of the API, and one in `RetriesTest`, which failed before the fix. Unequal builders and committers were not tried on a running cluster.

@@ -1,11 +1,11 @@
 # The command line can't settle a file that its builder is too small for
 
 Names: try12-2
-State: open
+State: fixed
 
 ## Who found it
 
-An independent tester, which is a model, while it tried to break the fix of [conn3-1](refused-by-a-smaller-node.md).
+An independent tester, which is a model, while it tried to break the fix of [conn3-1](refused-by-a-smaller-node.md). A model fixed it.
 
 ## How it showed
 
@@ -13,17 +13,25 @@ A Parquet row group needed 216 MiB at a builder that had 128. `almanac upload` e
 
 ## Cause
 
-The client turns `node_too_small` into a refusal only under a key that the call made itself. The command line makes its own key and passes it in, so it counts as the user's.
-By reading, the same holds for a Java `replace` that fixes its base first.
+That fix left the outcome of every such keyed write open, though the promises say 413. The client made a refusal of it only under a key that the call had made itself, and the command line passes its key in.
 
 ## Fix
 
-None was tried, for lack of time. The client needs a way to be told that a key is new. The answer errs on the safe side, so the fix of conn3-1 stays.
+The node saves its 413 as the key's outcome, as a committer already did. An attempt that is late, or at a larger node, then gets the same, so the 413 is true for every client.
+
+- A builder's refusal binds the upload's key (`Upload.bindsKey`).
+- A node that can't read a write's JSON has no digest of the request, so its refusal stands for any request under the key (`KeyedWrites.refuseUnread`).
+- 507 `node_too_small` is left for a key that has an outcome already, which the node can't compare with the request. The client no longer tracks whose key it is.
+
+Telling the client that a key is new would have mended the command line alone. Programs on plain HTTP would still retry a 507 without end.
+The docs said to retry at a larger node, which can't help a file. They now say what does.
 
 ## Cost
 
-None.
+The smaller write, or the same one after the heaps have grown, needs a new key. Where heaps differ, a batch that the client sends again to a small node may be refused though a large one was at work on it.
+Another request under the key of unread JSON gets that 413, and not 422. An outcome's digest may now be empty.
 
-## Test
+## Tests
 
-`SmallBuilderTest.fileWhoseOnlyAttemptWasTooLargeIsRefused`, which is expected to fail. It uses a stand-in for the builder.
+`SmallNodesTest` of the engine and of the API each have a test that failed before the fix. They replace those that expected 507 for a new key, and `SmallBuilderTest`, whose stand-in gave that answer.
+The scripts of try12-2 and conn3-1 pass.

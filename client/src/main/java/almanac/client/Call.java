@@ -29,7 +29,6 @@ final class Call {
     private BodyPublisher body = BodyPublishers.noBody();
     private @Nullable TableName edited;
     private @Nullable String expected;
-    private @Nullable String freshKey;
     private boolean lengthy;
     private boolean streamed;
 
@@ -48,9 +47,7 @@ final class Call {
     }
 
     static Call write(String method, String path) {
-        Call call = new Call(method, path);
-        call.freshKey = UUID.randomUUID().toString();
-        return call.header(IDEMPOTENCY_KEY, call.freshKey);
+        return new Call(method, path).header(IDEMPOTENCY_KEY, UUID.randomUUID().toString());
     }
 
     /** Percent-encodes text for a query. */
@@ -183,11 +180,6 @@ final class Call {
     @Nullable
     String idempotencyKey() {
         return headers.get(IDEMPOTENCY_KEY);
-    }
-
-    /** Whether no earlier call can have had its key. */
-    boolean hasFreshKey() {
-        return freshKey != null && freshKey.equals(idempotencyKey());
     }
 
     HttpRequest to(URI node, String token) {

@@ -243,14 +243,13 @@ final class Exchange {
         return null;
     }
 
-    /** That attempt wrote nothing. A file goes to a builder whichever node gets it, so it is not sent again. */
+    /** Its key may have an outcome. A file goes to its table's builder whichever node gets it, so it is not sent again. */
     private void lookForLargerNode(HttpNode small, Problem problem) {
         last = problem;
+        mayHaveLanded = true;
         tooSmall.add(small);
         if (open.isEmpty() && (call.isLengthy() || tooSmall.size() == transport.nodeCount())) {
-            throw mayHaveLanded || !call.hasFreshKey()
-                    ? giveUp()
-                    : new RefusedException(Problem.of(413, "too_large", problem.message()));
+            throw giveUp();
         }
         if (open.isEmpty()) {
             retryAfter(problem, 0);

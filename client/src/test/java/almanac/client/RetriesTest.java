@@ -67,15 +67,10 @@ class RetriesTest {
     }
 
     @Test
-    void writeThatEveryNodeIsTooSmallForIsRefusedUnlessItMayBeARetry() {
+    void writeThatEveryNodeIsTooSmallToRecogniseHasAnUnknownOutcome() {
         Table table = answering(PATIENT, TOO_SMALL);
-        assertThatThrownBy(() -> table.delete("a"))
-                .isInstanceOfSatisfying(
-                        RefusedException.class,
-                        refused -> assertThat(refused.code()).isEqualTo("too_large"));
+        assertThatThrownBy(() -> table.delete("a")).isInstanceOf(OutcomeUnknownException.class);
         assertThat(requests).hasSize(3);
-        assertThatThrownBy(() -> table.delete("a", WriteOptions.DEFAULT.idempotencyKey("mine")))
-                .isInstanceOf(OutcomeUnknownException.class);
     }
 
     @Test

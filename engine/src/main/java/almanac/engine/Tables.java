@@ -92,6 +92,11 @@ public final class Tables {
         return writes.commit(name, new Operation.DropTable(Request.of(caller, new Content("drop", ""))));
     }
 
+    /** See {@link KeyedWrites#refuseUnread}. */
+    public AlmanacException refuseUnread(TableName name, Caller caller, AlmanacException limit) {
+        return new KeyedWrites(node, writes::send).refuseUnread(name, caller, limit);
+    }
+
     /** Any thread, on which the edits are also checked and hashed. A refusal is thrown, or fails the future. */
     public CompletableFuture<Edited> edit(TableName name, Caller caller, List<Edit> edits) {
         if (edits.isEmpty()) {

@@ -3,8 +3,12 @@ package almanac.engine.admit;
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
 
-/** That work never fits is the verdict of one node. Heaps differ, so another may save a write that this one can't hold. */
+/**
+ * That work never fits is the verdict of one node. Heaps differ, so another may save a write that this one can't hold. It is
+ * therefore a refusal only once it is saved as the outcome of the write's key.
+ */
 public final class NodeLimit {
     private static final String FIELD = "node_limit_bytes";
 
@@ -15,14 +19,17 @@ public final class NodeLimit {
     }
 
     public static boolean isCauseOf(Throwable failure) {
-        return AlmanacException.unwrap(failure) instanceof AlmanacException e
-                && e.problem().details().containsKey(FIELD);
+        return AlmanacException.unwrap(failure) instanceof AlmanacException e && isCauseOf(e.problem());
+    }
+
+    public static boolean isCauseOf(Problem problem) {
+        return problem.details().containsKey(FIELD);
     }
 
     /** What a writer is told of a failure that was not saved as its key's outcome. Under a key, this one is no refusal. */
     public static AlmanacException toldTo(Caller writer, AlmanacException failure) {
         return writer.isKeyOwn() && isCauseOf(failure)
-                ? ErrorCode.NODE_TOO_SMALL.because(failure.problem().message())
+                ? ErrorCode.NODE_TOO_SMALL.because("This node can't tell what became of other attempts under this Idempotency-Key. " + failure.problem().message())
                 : failure;
     }
 }

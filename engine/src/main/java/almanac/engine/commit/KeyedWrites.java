@@ -1,11 +1,13 @@
 package almanac.engine.commit;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.TableName;
 import almanac.engine.access.Token;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.catalog.Transaction;
 import almanac.format.Key;
 import almanac.format.Table;
@@ -69,6 +71,22 @@ public final class KeyedWrites {
             node.catalog().sync();
         }
         throw contended();
+    }
+
+    /**
+     * What to answer to a write that this node can't hold, and so can't read. The refusal is saved as its key's outcome, so that
+     * no larger node saves another attempt. If the key has an outcome, only such a node can tell whether it is this request's.
+     */
+    public AlmanacException refuseUnread(TableName name, Caller caller, AlmanacException limit) {
+        Problem refusal = ErrorCode.TOO_LARGE
+                .because(limit.problem().message() + " Then use a new Idempotency-Key.")
+                .problem();
+        Operation settle =
+                new Operation.Settle(Request.unread(caller), new Outcome.Refused(refusal), new Transaction().toSwap());
+        return committer.apply(name, settle) instanceof Outcome.Refused(Problem problem)
+                        && problem.code() != ErrorCode.IDEMPOTENCY_KEY_REUSED
+                ? new AlmanacException(problem)
+                : NodeLimit.toldTo(caller, limit);
     }
 
     /**

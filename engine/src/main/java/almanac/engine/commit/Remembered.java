@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An outcome as a table's runs of outcomes hold it, under an idempotency key or an upload's id.
  *
- * @param digest of its {@link Request}. Null under an upload's id, and where an earlier build stored only the fingerprint
+ * @param digest of its {@link Request}. Null under an upload's id, and where an earlier build stored only the fingerprint.
+ *     Empty if the request was {@linkplain Request#unread unread}
  */
 public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome outcome) {
     private static final int IS_COMMITTED = 1;
@@ -121,7 +122,7 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
     }
 
     private boolean isOf(Request request) {
-        return digest != null ? Arrays.equals(digest, request.digest()) : fingerprint == request.fingerprint();
+        return digest != null ? digest.length == 0 || Arrays.equals(digest, request.digest()) : fingerprint == request.fingerprint();
     }
 
     Outcome replayFor(Request request) {

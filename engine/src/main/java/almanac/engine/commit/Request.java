@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Who asked for a write, and how a retry of it is recognised.
  *
  * @param key a hash of the idempotency key
- * @param digest a hash of what was asked, which resists collisions. Null in an upload that an earlier build opened
+ * @param digest a hash of what was asked, which resists collisions. Null in an upload that an earlier build opened, and
+ *     empty if the request was {@link #unread}
  * @param fingerprint the hash of it that earlier builds stored with an outcome
  * @param token the id of the writer's token
  */
@@ -26,10 +27,9 @@ public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, St
 
     /** {@code content} is a record that holds all that the request says. */
     public static Request of(Caller caller, Object content) {
-        byte[] key = Arrays.copyOf(Sha256.of(caller.idempotencyKey()), KEY_BYTES);
         byte[] asked = Cbor.canonical(content);
         return new Request(
-                key,
+                keyOf(caller),
                 Arrays.copyOf(Sha256.start().digest(asked), DIGEST_BYTES),
                 Cbor.fingerprintOf(asked),
                 caller.token());
@@ -43,6 +43,15 @@ public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, St
         Request bare = of(caller, content);
         Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
         return new Request(bare.key, whole.digest, bare.fingerprint, bare.token);
+    }
+
+    /** For a request that its node can't read. Its outcome stands for whatever comes under its key. */
+    static Request unread(Caller caller) {
+        return new Request(keyOf(caller), new byte[0], 0, caller.token());
+    }
+
+    private static byte[] keyOf(Caller caller) {
+        return Arrays.copyOf(Sha256.of(caller.idempotencyKey()), KEY_BYTES);
     }
 
     public static AlmanacException keyReused() {

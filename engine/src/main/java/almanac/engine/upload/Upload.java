@@ -9,6 +9,7 @@ import almanac.engine.KeyChoice;
 import almanac.engine.Problem;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Family;
@@ -118,7 +119,10 @@ public record Upload(
                 .filter(Objects::nonNull);
     }
 
-    /** Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. */
+    /**
+     * Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. Not so if
+     * the builder was too small, since a larger one could then save the same file.
+     */
     public static boolean bindsKey(Outcome.Ended end) {
         Problem problem = end.problem();
         return problem == null
@@ -130,7 +134,7 @@ public record Upload(
                             INVALID_BASE,
                             VERSION_EXPIRED,
                             VERSION_NOT_FOUND -> true;
-                    default -> problem.details().containsKey(RuleOptions.RENAME);
+                    default -> problem.details().containsKey(RuleOptions.RENAME) || NodeLimit.isCauseOf(problem);
                 };
     }
 

@@ -63,10 +63,11 @@ public final class Uploads {
     public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding) {
         Upload draft = draft(table, caller, options, encoding);
         CountedBody counted = new CountedBody(node.scheduler(), body);
+        Outcome.Ended end;
         try (Intake intake =
                 new Intake(node, parser, counted, options.dialectOfFile(encoding), 1, log.quotaBytes(table))) {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
-            Outcome.Ended end = attempt(draft, small, workflow -> {
+            end = attempt(draft, small, workflow -> {
                 try {
                     return buildAndCommit(workflow, intake);
                 } catch (AlmanacException e) {
@@ -80,10 +81,10 @@ public final class Uploads {
             if (end.upload() != draft.id() && isOfAnotherFile(end, intake, counted)) {
                 throw Request.keyReused();
             }
-            return end.orThrow();
         } catch (AlmanacException e) {
             throw draft.bindsKey() ? NodeLimit.toldTo(caller, e) : e;
         }
+        return end.orThrow();
     }
 
     /**

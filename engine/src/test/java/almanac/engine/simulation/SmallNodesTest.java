@@ -37,23 +37,37 @@ class SmallNodesTest {
     }
 
     @Test
-    void builderLeavesOpenTheOutcomeOfAFileThatItCannotHoldUnlessThatHasNoKey() {
+    void builderRefusesWhatItCannotHoldAsTheOutcomeOfItsKey() {
         Scene.small(scene -> {
-            Body tooWide = () -> CompletableFuture.completedFuture(new byte[0]).thenApply(bytes -> {
-                new Budget(scene.outside, "small", 1 << 20).charge("acme", 2 << 20);
-                return bytes;
-            });
             Ask ask = scene.upload(TABLE, "", Scene.file(1, "1"));
-            Runnable leftOpen = () -> assertThatThrownBy(() -> replace(scene, ask, true, tooWide))
-                    .isInstanceOfSatisfying(
-                            AlmanacException.class,
-                            e -> assertThat(e.code().code()).isEqualTo("node_too_small"));
-            leftOpen.run();
-            scene.send(ask);
-            leftOpen.run();
+            assertRefused(ErrorCode.TOO_LARGE, () -> replace(scene, ask, true, tooWide(scene)));
+            // A builder that could hold it repeats the refusal.
+            assertRefused(ErrorCode.TOO_LARGE, () -> scene.send(ask));
             Ask keyless = scene.upload(TABLE, "", Scene.file(1, "2"));
-            assertRefused(ErrorCode.TOO_LARGE, () -> replace(scene, keyless, false, tooWide));
+            assertRefused(ErrorCode.TOO_LARGE, () -> replace(scene, keyless, false, tooWide(scene)));
         });
+    }
+
+    @Test
+    void builderDoesNotRefuseWhatMayBeTheFileThatItsKeySaved() {
+        Scene.small(scene -> {
+            Ask ask = scene.upload(TABLE, "", Scene.file(1, "1"));
+            scene.send(ask);
+            assertLeftOpen(() -> replace(scene, ask, true, tooWide(scene)));
+        });
+    }
+
+    private static Body tooWide(Scene scene) {
+        return () -> {
+            new Budget(scene.outside, "small", 1 << 20).charge("acme", 2 << 20);
+            return CompletableFuture.completedFuture(new byte[0]);
+        };
+    }
+
+    private static void assertLeftOpen(Runnable write) {
+        assertThatThrownBy(write::run)
+                .isInstanceOfSatisfying(
+                        AlmanacException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NODE_TOO_SMALL));
     }
 
     private static void edit(Scene scene, Caller caller, List<Edit> edits) {

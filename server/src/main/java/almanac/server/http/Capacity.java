@@ -1,6 +1,7 @@
 package almanac.server.http;
 
 import almanac.engine.Engine;
+import almanac.engine.Tables;
 import almanac.engine.access.Tokens;
 import almanac.engine.admit.Budget;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,10 @@ final class Capacity {
 
     Tokens tokens() {
         return engine.tokens();
+    }
+
+    Tables tables() {
+        return engine.tables();
     }
 
     Budget budget() {

@@ -229,12 +229,23 @@ final class Exchange {
             try {
                 charge().await(more);
             } catch (AlmanacException e) {
-                throw entry().route().isRead() ? e : NodeLimit.toldTo(caller(), e);
+                throw NodeLimit.isCauseOf(e) ? tooLargeToRead(e) : e;
             }
         } else {
             charge().giveBack(-more);
         }
         return capacity.compute(() -> handler.apply(StrictJson.parse(bytes)));
+    }
+
+    /** Only a table saves a refusal under a key. Tasks only. */
+    private AlmanacException tooLargeToRead(AlmanacException limit) {
+        Caller caller = caller();
+        if (entry().route().isRead() || !caller.isKeyOwn()) {
+            return limit;
+        }
+        return entry().segments().contains("{table}")
+                ? capacity.tables().refuseUnread(table(), caller, limit)
+                : NodeLimit.toldTo(caller, limit);
     }
 
     /** Reads a body that is a JSON object, whose fields are among {@code known}. */
