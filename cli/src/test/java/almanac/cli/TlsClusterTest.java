@@ -14,7 +14,6 @@ import almanac.client.Csv;
 import almanac.client.Lookups;
 import almanac.client.TableName;
 import almanac.client.UnavailableException;
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
@@ -103,7 +102,6 @@ class TlsClusterTest {
     }
 
     @Test
-    @KnownBug("try12-1")
     void respClientThatClosesItsSideGetsEveryReply(@TempDir Path home) throws Exception {
         Installation.in(home)
                 .ok("cluster init --tls --dir data --port " + Ports.findFree()

@@ -137,18 +137,26 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     /** Vert.x's handler has read nothing, so it needn't be told. */
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {}
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (HalfClosableTls.hasInputEnded(channel)) {
+            endInput();
+        }
+    }
 
-    /** A client that has closed its own side still gets the replies to what it sent. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
-            inputEnded = true;
-            EpollWatch.inputEnded(channel);
-            resumeSoon();
+            endInput();
         } else {
             context.fireUserEventTriggered(event);
         }
+    }
+
+    /** A client that has closed its own side still gets the replies to what it sent. */
+    private void endInput() {
+        inputEnded = true;
+        EpollWatch.inputEnded(channel);
+        resumeSoon();
     }
 
     @Override

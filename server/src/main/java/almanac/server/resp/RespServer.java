@@ -64,6 +64,9 @@ public final class RespServer {
                 .setReuseAddress(true)
                 .setTcpNoDelay(true)
                 .setTcpKeepAlive(true);
+        if (options.isSsl()) {
+            options.setSslEngineOptions(new HalfClosableTls());
+        }
         Supplier<Deployable> server = () -> _ -> {
             Turn turn = new Turn(engine, metrics);
             return vertx.createNetServer(options)
