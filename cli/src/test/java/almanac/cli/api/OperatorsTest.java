@@ -1,7 +1,9 @@
 package almanac.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
+import almanac.cli.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
@@ -156,6 +158,58 @@ class OperatorsTest extends ApiContract {
                         "DELETE " + table + "?...",
                         "DELETE " + tenant + "/tables/...",
                         "POST " + table + "/replace?on_clash=...");
+    }
+
+    @Test
+    void uploadWhoseClientLeavesHasOneAuditLineThoughItWasPassedOn() throws Exception {
+        try (Wire cut = invitedUpload(table + "-cut")) {
+            cut.send(PRICES.substring(0, 20));
+        }
+        try (Wire whole = invitedUpload(table + "-whole")) {
+            whole.send(PRICES);
+        }
+
+        for (String name : List.of(table + "-cut", table + "-whole")) {
+            Installation.await(
+                    "a line", () -> !auditLinesWith(name + "/replace").isEmpty());
+            // A purge is refused until the builder has ended the upload.
+            Installation.await("its end", () -> http.post(name + "/purge", "").status() != 409);
+        }
+        replace("", PRICES).ok();
+        assertThat(auditLinesWith(table + "-cut/replace")).hasSize(1);
+        assertThat(auditLinesWith(table + "-whole/replace")).hasSize(1);
+    }
+
+    @Test
+    void stoppingNodeAuditsWhatItTurnsAway() throws Exception {
+        Http builder = via("build-1");
+        ProcessHandle process = cluster.nodes.process("build-1").orElseThrow();
+        // A node stays for some seconds while it has a request in hand.
+        try (Wire held =
+                Wire.request(builder, "POST " + table + "/edits", "Content-Length: 4000000", "Expect: 100-continue")) {
+            assertThat(held.reply().status()).isEqualTo(100);
+            process.destroy();
+            Installation.await("the stop", () -> {
+                held.send(" ".repeat(2000));
+                return builder.delete(table).text().contains("This node is stopping");
+            });
+        } catch (IOException | IllegalStateException gone) {
+            abort("The node had stopped before a request reached it: " + gone);
+        } finally {
+            process.destroy();
+            process.onExit().join();
+            cluster.nodes.start("build-1");
+        }
+
+        assertThat(auditLinesWith("DELETE " + table))
+                .anyMatch(line -> line.required("status").asInt() == 503);
+    }
+
+    private Wire invitedUpload(String path) throws IOException {
+        Wire wire = Wire.request(
+                http, "POST " + path + "/replace", "Content-Length: " + PRICES.length(), "Expect: 100-continue");
+        assertThat(wire.reply().status()).isEqualTo(100);
+        return wire;
     }
 
     @Test

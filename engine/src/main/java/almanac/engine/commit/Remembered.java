@@ -122,7 +122,9 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
     }
 
     private boolean isOf(Request request) {
-        return digest != null ? digest.length == 0 || Arrays.equals(digest, request.digest()) : fingerprint == request.fingerprint();
+        return digest != null
+                ? digest.length == 0 || Arrays.equals(digest, request.digest())
+                : fingerprint == request.fingerprint();
     }
 
     Outcome replayFor(Request request) {

@@ -102,7 +102,8 @@ final class Preamble {
         List<Integer> headers = IntStream.range(1, rows.size())
                 .filter(at -> rows.get(at).filled() > 1)
                 .filter(at -> rows.get(at).separator() == '\t'
-                        || ((prose || followsBlank(rows, at)) && filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)))
+                        || ((prose || followsBlank(rows, at))
+                                && filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)))
                 .boxed()
                 .toList();
         if (!headers.isEmpty()) {

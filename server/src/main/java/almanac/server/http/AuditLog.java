@@ -51,12 +51,13 @@ final class AuditLog {
                 && !UNAUDITED.matcher(route.path()).matches();
     }
 
+    /** A request without a valid token leaves none, since anyone could fill the log with those. */
     void note(Exchange exchange, Reply reply) {
-        if (reply.status() == Reply.STREAMED.status()) {
+        Grant grant = exchange.knownGrant();
+        if (grant == null || reply.status() == Reply.STREAMED.status()) {
             return;
         }
         HttpServerRequest request = exchange.request;
-        Grant grant = exchange.grant();
         String passedOn = network.isFromNode(request) ? request.getHeader(CLIENT_HEADER) : null;
         ObjectNode line = JSON.createObjectNode()
                 .put("request", request.method() + " " + pathOf(exchange) + queryOf(exchange))

@@ -41,6 +41,7 @@ final class Exchange {
     /** A slice of a stream is megabytes, so its reader gets this many stall timeouts. */
     private static final int STALLS_PER_SLICE = 10;
 
+    private static final String BEARER = "Bearer ";
     private static final CharSequence IDEMPOTENCY_KEY = HttpHeaders.createOptimized("idempotency-key");
     private static final CharSequence TYPE_OPTIONS = HttpHeaders.createOptimized("x-content-type-options");
     private static final CharSequence NO_SNIFFING = HttpHeaders.createOptimized("nosniff");
@@ -59,6 +60,7 @@ final class Exchange {
     private Fields options = Fields.NONE;
     private Runnable cleanUp = () -> {};
     private boolean bodyInvited;
+    private boolean answeredElsewhere;
 
     Exchange(HttpServerRequest request, Context context, Capacity capacity, List<String> segments) {
         this.request = request;
@@ -106,9 +108,29 @@ final class Exchange {
         options = Fields.ofQuery(request.query(), requireNonNull(entry).route().options());
     }
 
-    /** A request without a valid token is not, since anyone could fill the log with those. */
+    /** The node to which it was passed has replied, whether or not that reached the client. */
+    void setAnsweredElsewhere() {
+        answeredElsewhere = true;
+    }
+
     boolean isAudited() {
-        return entry != null && entry.isAudited() && grant != null;
+        return entry != null && entry.isAudited() && !answeredElsewhere;
+    }
+
+    /** Null if the request has none. */
+    @Nullable
+    String token() {
+        String header = request.getHeader(HttpHeaders.AUTHORIZATION);
+        return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length()).strip()
+                : null;
+    }
+
+    /** Also of a request that was turned away before its token was checked. Null unless that is known to be valid. */
+    @Nullable
+    Grant knownGrant() {
+        String token = token();
+        return grant != null || token == null ? grant : capacity.tokens().recognize(token);
     }
 
     Routes.Entry entry() {

@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
 /** A node's HTTP port. It checks the token, then the right, then the options, and hands the request to its route. */
 public final class HttpApi {
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
-    private static final String BEARER = "Bearer ";
     /** The share of requests that aren't tenants' own, such as for the status. */
     private static final String OPERATOR = "(operator)";
 
@@ -183,26 +182,25 @@ public final class HttpApi {
     }
 
     private CompletableFuture<Reply> authenticate(Exchange exchange) {
+        Routes.Entry entry = routes.find(exchange.request.method(), exchange.segments);
+        if (entry != null) {
+            exchange.setRoute(entry);
+        }
         if (stopping && !NodeRoutes.LIVE.equals(exchange.request.path())) {
             throw ErrorCode.UNAVAILABLE
                     .because("This node is stopping. Ask another.")
                     .with("stopping", true);
         }
-        Routes.Entry entry = routes.find(exchange.request.method(), exchange.segments);
-        if (entry != null) {
-            exchange.setRoute(entry);
-            if (entry.route().guard() == Route.Guard.NONE) {
-                return answerAnyone(exchange, entry.route());
-            }
+        if (entry != null && entry.route().guard() == Route.Guard.NONE) {
+            return answerAnyone(exchange, entry.route());
         }
         if (entry == null || !NodeRoutes.DIAGNOSES.contains(entry.route().path())) {
             NodeRoutes.requireWilling(operations);
         }
-        String header = exchange.request.getHeader(HttpHeaders.AUTHORIZATION);
-        if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+        String token = exchange.token();
+        if (token == null) {
             throw ErrorCode.UNAUTHORIZED.because("The request has no token. Send 'Authorization: Bearer TOKEN'.");
         }
-        String token = header.substring(BEARER.length()).strip();
         Grant known = engine.tokens().recognize(token);
         if (known != null) {
             return admit(exchange, entry, known);
@@ -284,9 +282,14 @@ public final class HttpApi {
     }
 
     private void finish(Exchange exchange, Reply reply) {
+        // A node that passes a request on, and then cuts it, has answered the client itself.
+        boolean withdrawn = reply.status() >= 400
+                && exchange.request.response().closed()
+                && !exchange.request.isEnded()
+                && network.isFromNode(exchange.request);
         int status = exchange.finish(reply);
         Backlog.of(exchange.request).holdWhileOpen(exchange.request);
-        if (exchange.isAudited()) {
+        if (exchange.isAudited() && !withdrawn) {
             audit.note(exchange, reply);
         }
         operations.observe(exchange.routeName(), status, System.nanoTime() - exchange.startNanos);

@@ -93,6 +93,9 @@ final class Relay {
         long timer = vertx.setPeriodic(CHECK_MILLIS, _ -> check());
         Runnable end = () -> {
             vertx.cancelTimer(timer);
+            if (hasReply) {
+                exchange.setAnsweredElsewhere();
+            }
             if (!sentWhole || !receivedWhole) {
                 onward.connection().close();
             }
@@ -197,6 +200,10 @@ final class Relay {
     }
 
     private void check() {
+        if (!sentWhole && exchange.request.response().closed()) {
+            // No handler has heard of it if the client left while the connection to the builder was being made.
+            done.completeExceptionally(StreamedBody.cut());
+        }
         flows.forEach(Flow::resumeIfDrained);
         silentMillis = members.isWorthWaitingFor(builder) ? 0 : silentMillis + CHECK_MILLIS;
         if (silentMillis > 0 && silentMillis >= patienceMillis()) {

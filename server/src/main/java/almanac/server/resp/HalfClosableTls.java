@@ -26,7 +26,8 @@ final class HalfClosableTls extends OpenSSLEngineOptions {
     static boolean hasInputEnded(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         // An engine that has been freed has no pointer.
-        long ssl = tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine engine ? engine.sslPointer() : 0;
+        long ssl =
+                tls != null && tls.engine() instanceof ReferenceCountedOpenSslEngine engine ? engine.sslPointer() : 0;
         return ssl != 0 && (SSL.getShutdown(ssl) & SSL.SSL_RECEIVED_SHUTDOWN) != 0;
     }
 

@@ -382,7 +382,8 @@ class CsvLayoutsTest {
         assertReads("user agent\ncurl\n\nOpera (X11; Linux)\nwget\n", "", "user agent/Opera (X11; Linux)/curl/wget");
         assertReads("name\na\n\nb;c\nd\ne\n", "skip_lines=0", "name/a/b;c/d/e");
         String rest = IntStream.range(0, 40).mapToObj(row -> "n" + row + "\n").collect(Collectors.joining());
-        assertThat(read(("full name\na\tz\n\nb;c\n" + rest).getBytes(UTF_8), "", 9).rows())
+        assertThat(read(("full name\na\tz\n\nb;c\n" + rest).getBytes(UTF_8), "", 9)
+                        .rows())
                 .hasSize(42);
     }
 
