@@ -55,12 +55,14 @@ A second model took the gaps that the first had listed, with the same heaps.
 | The insides of the store | Real for [puts that trail](slow-store-ends-a-builder.md), and by measurement for [its list of objects](store-lists-every-object.md) |
 | Backup and recovery | Not real as tried: both moved 459 MB with a heap of 256 MB. They hold four objects and 32 tables' small files at once, and the whole map |
 
+## The second list of gaps
+
+A third model took the gaps that the second had left, with the same heaps, on an overloaded machine. What it changed is in [one file](gaps-in-a-nodes-bounds.md), with what was and wasn't shown.
+
 ## Gaps
 
-- If every bound of a builder of 512 MB were full at one moment, they would still come to about its heap, before the map's records. The mixed load did not fill the cache or the map.
-- A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it.
-- The output of a committer's last round, up to 8 MiB for each table, is uncounted while it waits for a pack.
-- The cleaner holds a whole listing of the store, whose limit follows the store nodes' heaps and not the builder's, and which a bucket doesn't have. Two copies of a segment of 200 MB, which only a large committer can write, would not fit a builder of 512 MB.
-- A node that passes on calls between two others, whose link is cut, has no limit of its own for them.
-- Moving copies off a lost node doesn't ask whether the others are full. Row files take a mapping each, and aren't counted among the 30,000.
-- A dropped table keeps its pointer for good. These count toward a full node, but toward no tenant's quota.
+- A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it. That ends no node.
+- A dropped table keeps its pointer for good. These count toward a full node, which refuses new tables and lives, but toward no tenant's quota.
+- The cleaner holds a whole listing of runs, data files and segments, at about 130 bytes for each object and 300 for each upload or merge. Nearly all of these have over 256 KiB, so a builder of 512 MB would
+  need hundreds of gigabytes of them to fill. **That could end it, and was not run.** A partial listing isn't safe as it stands: erasures, and the sparing of a damaged table's objects, rest on a whole one.
+- The bounds of different roles are not added up. A node of 256 MB that is a store node at its limit of objects, and also has half of its heap in records and copies, **could end. That was not run.**

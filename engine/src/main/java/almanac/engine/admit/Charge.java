@@ -2,6 +2,7 @@ package almanac.engine.admit;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -71,6 +72,12 @@ public final class Charge implements AutoCloseable {
 
     public void giveBack(long amount) {
         force(-amount);
+    }
+
+    /** Closes it, but what it holds now stays counted until the work has ended. */
+    public void keepUntil(CompletableFuture<?> work) {
+        long held = Math.max(0, bytes.getAndSet(CLOSED));
+        work.whenComplete((_, _) -> budget.take(tenant, -held));
     }
 
     @Override

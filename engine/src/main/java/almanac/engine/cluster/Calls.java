@@ -5,6 +5,7 @@ import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.Limits;
 import almanac.engine.Problem;
+import almanac.engine.admit.Budget;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Peers;
 import almanac.engine.port.Scheduler;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -27,6 +29,11 @@ public final class Calls {
 
     /** The tag of a message that holds another, with the node that it is for and its timeout. */
     private static final String ONWARD = "onward";
+
+    /** No such message is taken while so much is on its way, and no heavy one past half of it. */
+    private static final long ONWARD_BYTES = 16 << 20;
+
+    private static final long ONWARD_CALL_BYTES = 2 << 10;
 
     private static final ClassValue<String> TAGS = new ClassValue<>() {
         @Override
@@ -56,6 +63,7 @@ public final class Calls {
     private final Permits heavyCoding;
 
     private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
+    private final AtomicLong onwardBytes = new AtomicLong();
 
     public Calls(String self, Scheduler scheduler, Peers peers) {
         this.self = self;
@@ -122,10 +130,7 @@ public final class Calls {
         if (name.equals(ONWARD)) {
             String node = in.text();
             long timeoutMillis = in.number();
-            return scheduler
-                    .spawn(() ->
-                            peers.send(node, Arrays.copyOfRange(message, in.position(), message.length), timeoutMillis))
-                    .thenCompose(reply -> reply);
+            return passOn(node, message, in.position(), timeoutMillis);
         }
         Handler<?, ?> handler = handlers.get(name);
         if (handler == null) {
@@ -142,6 +147,21 @@ public final class Calls {
                                         () -> reply(false, problemOf(handler, AlmanacException.unwrap(failure))))))
                 .thenCompose(reply -> reply)
                 .thenCompose(reply -> reply);
+    }
+
+    /** Each sender has admitted its own calls, but many may come this way at once. */
+    private CompletableFuture<byte[]> passOn(String node, byte[] message, int start, long timeoutMillis) {
+        long bytes = ONWARD_CALL_BYTES + message.length;
+        long mostBytes = message.length > Limits.LIGHT_BYTES ? ONWARD_BYTES / 2 : ONWARD_BYTES;
+        if (onwardBytes.getAndUpdate(held -> held < mostBytes ? held + bytes : held) >= mostBytes) {
+            String why = "Node " + self + " passes on as much as it can for nodes whose link is cut. Try again.";
+            return CompletableFuture.completedFuture(
+                    reply(false, Budget.tooMany(why).problem()));
+        }
+        return scheduler
+                .spawn(() -> peers.send(node, Arrays.copyOfRange(message, start, message.length), timeoutMillis))
+                .thenCompose(reply -> reply)
+                .whenComplete((_, _) -> onwardBytes.addAndGet(-bytes));
     }
 
     private <T> CompletableFuture<T> code(boolean heavy, Supplier<T> coding) {

@@ -5,6 +5,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.access.Token;
+import almanac.engine.admit.Leases;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
@@ -38,7 +39,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a table's next snapshot, with the outcomes and the other records that go into the same swap. */
-final class Draft {
+final class Draft implements AutoCloseable {
     record Placed(Table table, Pointer pointer, PointerStore.Swap swap) {}
 
     private final Node node;
@@ -50,10 +51,13 @@ final class Draft {
     private final Map<Key, Remembered> added = new TreeMap<>();
     private final Set<String> authorized = new HashSet<>();
     private final Transaction transaction = new Transaction();
+    private final Leases outputs;
+    private Leases.@Nullable Lease room;
     private Table table;
     private boolean changed;
 
-    Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision) {
+    Draft(Node node, TableName name, TableWriter.Committed before, long lastSwapRevision, Leases outputs) {
+        this.outputs = outputs;
         this.node = node;
         this.name = name;
         this.before = before;
@@ -90,6 +94,22 @@ final class Draft {
 
     Transaction transaction() {
         return transaction;
+    }
+
+    /** Waits until the draft may gain so many bytes of files that no request has paid for. They count until its close. */
+    void awaitRoom(long bytes) {
+        close();
+        room = outputs.ask(name.tenant(), bytes, /* isPrompt= */ false);
+        if (!room.granted().isDone()) {
+            node.await(room.granted());
+        }
+    }
+
+    @Override
+    public void close() {
+        if (room != null) {
+            room.close();
+        }
     }
 
     boolean hasChanges() {

@@ -9,6 +9,7 @@ import almanac.engine.catalog.Horizon;
 import almanac.engine.catalog.Placement;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.quota.Crowding;
 import almanac.engine.upload.Folds;
 import almanac.format.Address;
 import almanac.format.Base;
@@ -100,7 +101,11 @@ final class TableOperations {
                 Objects.requireNonNullElse(configure.overwriteEdits(), was.overwriteEdits()),
                 configure.policy().or(was.policy()),
                 was.holders());
-        draft.transaction().replace(placement.record(), next.on(node.members(), node.catalog(), draft.name()));
+        // The balancer adds the rest, on nodes that have room.
+        List<String> holders = next.on(node.members(), node.catalog(), draft.name()).holders().stream()
+                .filter(holder -> was.holders().contains(holder) || !Crowding.isFull(node, holder))
+                .toList();
+        draft.transaction().replace(placement.record(), next.heldBy(holders));
         return new Outcome.Committed(table.version());
     }
 

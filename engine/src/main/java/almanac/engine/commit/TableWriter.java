@@ -290,15 +290,15 @@ final class TableWriter {
     }
 
     private Draft draftOn(Committed before) {
-        return new Draft(node, name, before, packs.lastRevision());
+        return new Draft(node, name, before, packs.lastRevision(), packs.outputs());
     }
 
     private void commit(List<Waiting> batch) {
         List<Waiting> open = new ArrayList<>(batch);
         while (dropOverdue(open)) {
             Committed before = load();
-            Draft draft = draftOn(before);
-            try (Charge charge = budget.open(name.tenant())) {
+            try (Draft draft = draftOn(before);
+                    Charge charge = budget.open(name.tenant())) {
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 boolean mayBeFollowed = open.getFirst().isEdit() && outcomes.size() == open.size();
                 if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), mayBeFollowed)) {

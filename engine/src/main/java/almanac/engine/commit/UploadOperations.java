@@ -235,6 +235,9 @@ final class UploadOperations {
     private Rebased rebase(Upload upload, Replacement replacement, Rebased soFar) {
         upload.tokens().forEach(draft::authorize);
         upload.check(table, replacement);
+        if (!soFar.unseen(table).isEmpty()) {
+            draft.awaitRoom(Math.min(roundBytes(soFar), Rebaser.mostWrittenBytes(table, replacement)));
+        }
         return new Rebaser(node, draft.name(), replacement, roundBytes(soFar)).advance(table, soFar);
     }
 

@@ -49,6 +49,11 @@ public final class Crowding {
         });
     }
 
+    /** Whether the node has said that it can take no more copies. Any thread. */
+    public static boolean isFull(Node node, String other) {
+        return node.catalog().has(Full.FAMILY.key(other));
+    }
+
     /** Throws 429 while any node that is alive is full. */
     static void requireRoom(Node node) {
         for (Versioned<Full> mark : node.catalog().list(Full.FAMILY, "")) {

@@ -86,6 +86,11 @@ public final class Rebaser {
         this.objects = objects;
     }
 
+    /** About the most that a round can write: an entry, a note, and the row before and after for its report. */
+    public static long mostWrittenBytes(Table table, Replacement replacement) {
+        return 4 * Round.readableBytes(table, replacement);
+    }
+
     /** Extends the work so far to the table's version. Throws the upload's refusal if the edits give cause for one. */
     public Rebased advance(Table table, Rebased soFar) {
         try {

@@ -99,15 +99,15 @@ record Round(
         long most = isCommitters
                 ? sizes.runFileBytes()
                 : isSmall(sizes) ? sizes.smallStepBytes() : 2L * sizes.runFileBytes();
-        return Math.min(most, COPIES * readableBytes());
+        return Math.min(most, COPIES * readableBytes(table, replacement));
     }
 
     /** Whether it is a first try between two small files, which is held to a small step. */
     private boolean isSmall(Settings.Sizes sizes) {
-        return leastBits == 0 && readableBytes() <= 2L * sizes.smallUploadBytes();
+        return leastBits == 0 && readableBytes(table, replacement) <= 2L * sizes.smallUploadBytes();
     }
 
-    private long readableBytes() {
+    static long readableBytes(Table table, Replacement replacement) {
         return table.bytes()
                 + replacement.file().bytes()
                 + Run.bytes(table.base().notes())

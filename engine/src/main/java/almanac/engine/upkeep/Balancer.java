@@ -10,6 +10,7 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
+import almanac.engine.quota.Crowding;
 import almanac.engine.serve.Census;
 import almanac.engine.serve.Traffic;
 import almanac.engine.task.Tasks;
@@ -78,7 +79,13 @@ public final class Balancer {
                 tables.add(
                         new Moves.Held(table, record.get(), bytes.applyAsLong(table), traffic.getOrDefault(table, 0L)));
             }
-            return Moves.plan(tables, usable, node.members()::isLive, node.members()::zoneOf, TABLES_PER_ROUND);
+            return Moves.plan(
+                    tables,
+                    usable,
+                    node.members()::isLive,
+                    server -> Crowding.isFull(node, server),
+                    node.members()::zoneOf,
+                    TABLES_PER_ROUND);
         });
         List<Map.Entry<String, List<String>>> moves = List.copyOf(plan.entrySet());
         Tasks.forEach(

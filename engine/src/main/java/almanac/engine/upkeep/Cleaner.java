@@ -51,6 +51,8 @@ import java.util.stream.Stream;
  */
 public final class Cleaner {
     private static final int OWNERS_PER_SWEEP = 10_000;
+    /** What an object of a listing takes of the heap. */
+    private static final int LISTED_BYTES = 128;
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
@@ -96,7 +98,10 @@ public final class Cleaner {
 
     private void round() {
         long listedAfter = node.catalog().revision();
-        Map<Long, List<Listed>> packs = Listings.byOwner(node, ObjectNames.PACKS);
+        // Packs pile up while no cleaner runs. A fold lists those of its claim again.
+        long mostPacks = node.settings().cacheBytes() / 4 / LISTED_BYTES;
+        Map<Long, List<Listed>> packs = Listings.byOwner(node.scheduler(), node.store(), ObjectNames.PACKS, mostPacks);
+        boolean hasAllPacks = packs.values().stream().mapToLong(List::size).sum() < mostPacks;
         Map<Long, List<Listed>> segments = Listings.byOwner(node, ObjectNames.SEGMENTS);
         Map<Long, List<Listed>> runs = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.RUN));
         Map<Long, List<Listed>> remnants = Listings.byOwner(node, Remnant.PREFIX);
@@ -162,7 +167,7 @@ public final class Cleaner {
                             segments,
                             packs,
                             horizon,
-                            filesAreGone && runsAreGone));
+                            filesAreGone && runsAreGone && hasAllPacks));
         }
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
         for (long claim : folder.due(packs)) {

@@ -21,7 +21,14 @@ final class Listings {
     }
 
     static Map<Long, List<ObjectStore.Listed>> byOwner(Scheduler scheduler, ObjectStore store, String prefix) {
+        return byOwner(scheduler, store, prefix, Long.MAX_VALUE);
+    }
+
+    /** It has every owner, but past so many objects only the first of each. */
+    static Map<Long, List<ObjectStore.Listed>> byOwner(
+            Scheduler scheduler, ObjectStore store, String prefix, long most) {
         Map<Long, List<ObjectStore.Listed>> objects = new TreeMap<>();
+        long kept = 0;
         String after = "";
         while (true) {
             List<ObjectStore.Listed> page = scheduler.await(store.list(prefix, after, PAGE));
@@ -29,7 +36,9 @@ final class Listings {
                 return objects;
             }
             for (ObjectStore.Listed object : page) {
-                if (ObjectNames.isOurs(object.name())) {
+                if (ObjectNames.isOurs(object.name())
+                        && (kept < most || !objects.containsKey(ObjectNames.owner(object.name())))) {
+                    kept++;
                     objects.computeIfAbsent(ObjectNames.owner(object.name()), _ -> new ArrayList<>())
                             .add(object);
                 }

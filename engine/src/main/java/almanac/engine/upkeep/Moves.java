@@ -42,6 +42,7 @@ final class Moves {
 
     private final List<Held> tables;
     private final Predicate<String> isLive;
+    private final Predicate<String> isFull;
     private final UnaryOperator<String> zoneOf;
 
     /** Of the nodes that can take a copy now. */
@@ -51,7 +52,13 @@ final class Moves {
 
     private final Map<String, List<String>> planned = new LinkedHashMap<>();
 
-    private Moves(List<Held> tables, List<String> usable, Predicate<String> isLive, UnaryOperator<String> zoneOf) {
+    private Moves(
+            List<Held> tables,
+            List<String> usable,
+            Predicate<String> isLive,
+            Predicate<String> isFull,
+            UnaryOperator<String> zoneOf) {
+        this.isFull = isFull;
         this.zoneOf = zoneOf;
         this.zones = usable.stream().filter(isLive).map(zoneOf).distinct().count();
         this.tables = tables;
@@ -63,15 +70,20 @@ final class Moves {
     /**
      * New holders for up to {@code limit} large tables, and as many small ones. Each plan for a table only adds holders,
      * or only removes them. The two kinds are levelled apart: otherwise one large copy would drive thousands of small
-     * ones off its node, and their traffic would gather on a few others.
+     * ones off its node, and their traffic would gather on a few others. A full node gets no copy, even if a table then lacks one.
      */
     static Map<String, List<String>> plan(
-            List<Held> tables, List<String> usable, Predicate<String> isLive, UnaryOperator<String> zoneOf, int limit) {
+            List<Held> tables,
+            List<String> usable,
+            Predicate<String> isLive,
+            Predicate<String> isFull,
+            UnaryOperator<String> zoneOf,
+            int limit) {
         Map<String, List<String>> planned = new LinkedHashMap<>();
         for (boolean large : List.of(true, false)) {
             List<Held> kind =
                     tables.stream().filter(table -> table.isLarge() == large).toList();
-            planned.putAll(new Moves(kind, usable, isLive, zoneOf).plan(limit));
+            planned.putAll(new Moves(kind, usable, isLive, isFull, zoneOf).plan(limit));
         }
         return planned;
     }
@@ -230,7 +242,7 @@ final class Moves {
     /** Of the zones with the fewest of {@code beside}. */
     private Optional<String> lightest(List<String> except, List<String> beside) {
         return load.keySet().stream()
-                .filter(node -> isLive.test(node) && !except.contains(node))
+                .filter(node -> isLive.test(node) && !isFull.test(node) && !except.contains(node))
                 .min(Comparator.comparingInt((String node) -> inZoneOf(node, beside))
                         .thenComparingLong(this::burden));
     }

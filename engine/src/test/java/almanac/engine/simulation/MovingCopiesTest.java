@@ -5,11 +5,13 @@ import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
+import almanac.engine.Role;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.quota.Crowding;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,33 @@ class MovingCopiesTest {
                     30_000, "it holds no copy", () -> !holders(scene).contains(dead.id));
             assertThat(holders(scene)).hasSize(1);
             fetches.release();
+        });
+    }
+
+    @Test
+    void fullNodesGetNoCopyByAMoveOrASettingUntilTheyHaveRoom() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("admin", "one copy"), 1, null, EditPolicy.UNSET));
+            scene.cluster.within(
+                    10_000, "one copy is left", () -> holders(scene).size() == 1);
+            List<String> before = holders(scene);
+            int[] copies = {1_000_000};
+            scene.cluster
+                    .with(Role.SERVE)
+                    .forEach(machine -> Crowding.watch(machine.engine.node(), () -> copies[0], 256 << 20));
+            scene.outside.sleep(1000);
+
+            scene.call(engine ->
+                    engine.tables().configure(TABLE, new Caller("admin", "three copies"), 3, null, EditPolicy.UNSET));
+            assertThat(holders(scene)).isEqualTo(before);
+            scene.outside.sleep(10_000);
+            assertThat(holders(scene)).isEqualTo(before);
+
+            copies[0] = 1;
+            scene.cluster.within(
+                    10_000, "it has three copies", () -> holders(scene).size() == 3);
         });
     }
 

@@ -46,11 +46,12 @@ class MovesTest {
         List<Moves.Held> held = List.copyOf(tables.values());
         List<String> usable = List.of("a", "c", "d");
 
-        assertThat(Moves.plan(held, usable, List.of("a", "c")::contains, _ -> "", 10))
+        assertThat(Moves.plan(held, usable, List.of("a", "c")::contains, _ -> false, _ -> "", 10))
                 .containsEntry("t", List.of("a", "c"));
-        assertThat(Moves.plan(held, usable, List.of("a", "b", "c")::contains, _ -> "", 10))
+        assertThat(Moves.plan(held, usable, List.of("a", "b", "c")::contains, _ -> false, _ -> "", 10))
                 .isEmpty();
-        assertThat(Moves.plan(held, usable, _ -> false, _ -> "", 10)).isEmpty();
+        assertThat(Moves.plan(held, usable, _ -> false, _ -> false, _ -> "", 10))
+                .isEmpty();
     }
 
     @Test
@@ -135,8 +136,8 @@ class MovesTest {
     }
 
     private Map<String, List<String>> step(String... usable) {
-        Map<String, List<String>> plan =
-                Moves.plan(List.copyOf(tables.values()), List.of(usable), _ -> true, MovesTest::zoneOf, 1000);
+        Map<String, List<String>> plan = Moves.plan(
+                List.copyOf(tables.values()), List.of(usable), _ -> true, _ -> false, MovesTest::zoneOf, 1000);
         plan.forEach((name, holders) -> {
             Moves.Held was = tables.get(name);
             copiesMade += Math.max(0, holders.size() - holders(name).size());

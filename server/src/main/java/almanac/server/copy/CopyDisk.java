@@ -24,7 +24,11 @@ final class CopyDisk {
         private static final long serialVersionUID = 1L;
 
         FullException() {
-            super("the disk is full; drop tables or add space");
+            this("the disk is full; drop tables or add space");
+        }
+
+        FullException(String message) {
+            super(message);
         }
     }
 

@@ -99,7 +99,8 @@ public final class CopyFolder implements MappedFiles {
                 neighbours,
                 isOnThisHost,
                 threads,
-                new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond)));
+                new CopyDisk(folder, reserveBytes(folder), new Trash(folder, deletedBytesPerSecond)),
+                Mappings.mostOnThisMachine());
     }
 
     CopyFolder(
@@ -108,13 +109,14 @@ public final class CopyFolder implements MappedFiles {
             Neighbours neighbours,
             Predicate<String> isOnThisHost,
             int threads,
-            CopyDisk disk) {
+            CopyDisk disk,
+            long mostMappings) {
         this.folder = folder;
         this.disk = disk;
         this.packed = new PackedFiles(folder, disk);
         this.spillFile = new SpillFile(folder, disk, Duration.ofMinutes(5));
 
-        this.mappings = new Mappings(disk, upkeep);
+        this.mappings = new Mappings(disk, upkeep, mostMappings);
         this.offers = new Offers(mappings, packed);
         this.store = store;
         this.neighbours = neighbours;
@@ -274,6 +276,7 @@ public final class CopyFolder implements MappedFiles {
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {
+                        mappings.requireRoom();
                         return load.from(path);
                     } catch (IOException | RuntimeException e) {
                         mappings.leave(path);

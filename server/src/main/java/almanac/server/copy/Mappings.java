@@ -27,6 +27,8 @@ final class Mappings {
 
     private static final int BYTES_PER_PAUSE_MILLI = 256 << 10;
 
+    private static final Path KERNEL_LIMIT = Path.of("/proc/sys/vm/max_map_count");
+
     /** What a neighbour that asks for a file gets, unless the form in which it came is still here. */
     enum Offer {
         AS_IT_IS,
@@ -37,6 +39,7 @@ final class Mappings {
     private record Mapping(Arena arena, long bytes, Offer offer) {}
 
     private final CopyDisk disk;
+    private final long most;
     private final ScheduledExecutorService upkeep;
     private final Map<Path, Mapping> mapped = new ConcurrentHashMap<>();
 
@@ -45,9 +48,26 @@ final class Mappings {
 
     private long nextUnmapNanos = System.nanoTime();
 
-    Mappings(CopyDisk disk, ScheduledExecutorService upkeep) {
+    Mappings(CopyDisk disk, ScheduledExecutorService upkeep, long most) {
         this.disk = disk;
         this.upkeep = upkeep;
+        this.most = most;
+    }
+
+    /** Of what the kernel allows a process, a quarter is left to the JVM, which ends if it can't get a mapping. */
+    static long mostOnThisMachine() {
+        try {
+            return Long.parseLong(Files.readAllLines(KERNEL_LIMIT).getFirst()) * 3 / 4;
+        } catch (IOException _) {
+            return Long.MAX_VALUE;
+        }
+    }
+
+    void requireRoom() throws CopyDisk.FullException {
+        if (mapped.size() >= most) {
+            throw new CopyDisk.FullException("the node has mapped " + most + " files, which is all that it may;"
+                    + " drop tables, add serving nodes, or raise vm.max_map_count and restart it");
+        }
     }
 
     /** Is matched by one {@link #release} if the file gets mapped, and otherwise by one {@link #leave}. */

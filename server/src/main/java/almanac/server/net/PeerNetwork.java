@@ -92,13 +92,20 @@ public final class PeerNetwork {
 
     /** Event loops for one lane of traffic. Lanes that mustn't wait for each other get separate ones. */
     public static Vertx eventLoops(int count) {
-        return Vertx.vertx(new VertxOptions()
+        return eventLoops(count, Handshakes.OF_PROCESS);
+    }
+
+    static Vertx eventLoops(int count, Handshakes handshakes) {
+        VertxOptions options = new VertxOptions()
                 // Otherwise each instance makes a temporary folder, which a killed process leaves behind.
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false))
-                .setPreferNativeTransport(true)
                 .setEventLoopPoolSize(count)
                 .setWorkerPoolSize(1)
-                .setInternalBlockingPoolSize(1));
+                .setInternalBlockingPoolSize(1);
+        return Vertx.builder()
+                .with(options)
+                .withTransport(handshakes.transport())
+                .build();
     }
 
     /**

@@ -20,13 +20,13 @@ import org.apache.ratis.util.TimeDuration;
 record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
     static final int APPEND_BYTES = Wire.MAX_ENTRY_BYTES + (1 << 16);
 
+    /** The log since the last snapshot takes heap too, and the node may have other roles. */
     static RaftSettings of(ClusterConfig cluster) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
         return new RaftSettings(
                 cluster.setting("pointer_election_millis", 300),
-                cluster.setting("pointer_snapshot_bytes", 32 << 20),
-                cluster.setting(
-                        "pointer_feed_bytes",
-                        Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8)));
+                cluster.setting("pointer_snapshot_bytes", Math.min(32 << 20, heapBytes / 32)),
+                cluster.setting("pointer_feed_bytes", Math.min(64 << 20, heapBytes / 32)));
     }
 
     RaftProperties properties(NodeConfig node, Path run) {

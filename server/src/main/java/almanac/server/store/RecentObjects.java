@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * from here, with no disk thread. The key is the seal, so content that has been replaced is never found.
  */
 final class RecentObjects {
-    private static final long MAX_BYTES = 32 << 20;
+    private static final long MAX_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
     private static final int OVERHEAD_BYTES = 512;
 
     private final Map<Seal, ByteBuffer> contents = new ConcurrentHashMap<>();

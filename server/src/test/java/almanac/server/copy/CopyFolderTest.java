@@ -167,6 +167,19 @@ class CopyFolderTest {
     }
 
     @Test
+    void filePastTheLimitOfMappingsIsRefusedAsOnAFullDiskUntilAnotherHasGone() throws IOException {
+        CopyFolder copies = copies(NOBODY, 0, 1);
+        copies.make("index", 0, _ -> {}).join();
+
+        assertThatThrownBy(copies.open(FILE, Route.STORE)::join)
+                .matches(MappedFiles::isFull)
+                .hasMessageContaining("vm.max_map_count");
+
+        copies.release("index");
+        assertThat(copies.open(FILE, Route.STORE).join().get(0, new byte[1])).isNull();
+    }
+
+    @Test
     void spilledFileIsErasedThoughNothingElseCallsTheCollector() throws IOException {
         SpillFile file = new SpillFile(folder, new CopyDisk(folder, 0, new Trash(folder, 0)), Duration.ofMillis(50));
         MemorySegment slot = slotOfAFileThatGrewOldAndWasLetGo(file);
@@ -188,11 +201,21 @@ class CopyFolderTest {
     }
 
     private CopyFolder copies(Neighbours neighbours, long reserveBytes) throws IOException {
+        return copies(neighbours, reserveBytes, Mappings.mostOnThisMachine());
+    }
+
+    private CopyFolder copies(Neighbours neighbours, long reserveBytes, long mostMappings) throws IOException {
         CompressingStore store = new CompressingStore(new MemoryStore(), false);
         store.put(ObjectNames.of((Address.Stored) FILE.address()), CONTENT, ObjectStore.Lane.BULK)
                 .join();
         return new CopyFolder(
-                folder, store, neighbours, _ -> true, 1, new CopyDisk(folder, reserveBytes, new Trash(folder, 0)));
+                folder,
+                store,
+                neighbours,
+                _ -> true,
+                1,
+                new CopyDisk(folder, reserveBytes, new Trash(folder, 0)),
+                mostMappings);
     }
 
     private Path onlyFile() throws IOException {

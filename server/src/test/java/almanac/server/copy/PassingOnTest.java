@@ -199,7 +199,13 @@ class PassingOnTest {
         Path own = Files.createDirectory(folder.resolve(id));
         CopyDisk disk = new CopyDisk(own, 0, new Trash(own, 1, 0));
         CopyFolder copies = new CopyFolder(
-                own, new CompressingStore(objects, compresses), counted, _ -> !id.equals("far"), 1, disk);
+                own,
+                new CompressingStore(objects, compresses),
+                counted,
+                _ -> !id.equals("far"),
+                1,
+                disk,
+                Long.MAX_VALUE);
         int port = StoreCluster.freePort();
         loops.createHttpServer(network.serverOptions("127.0.0.1", port))
                 .requestHandler(request -> Neighbours.answer(request, copies::offer))

@@ -18,6 +18,8 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.internal.VertxInternal;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,6 +118,44 @@ class PeerNetworkTest {
             assertThatThrownBy(() -> call(vertx, foreign, "127.0.0.1", port)).isInstanceOf(SSLHandshakeException.class);
         } finally {
             vertx.close().await();
+        }
+    }
+
+    @Test
+    void theOldestOfTooManyUnfinishedHandshakesAreClosedAndCallsGoOn() throws IOException {
+        PeerNetwork own = network(cluster("own", TLS, "127.0.0.1"));
+        Vertx vertx = PeerNetwork.eventLoops(1, new Handshakes(2));
+        try {
+            int port = vertx.createHttpServer(own.serverOptions("127.0.0.1", 0).setSslHandshakeTimeout(3600))
+                    .requestHandler(request -> request.response().end())
+                    .listen()
+                    .await()
+                    .actualPort();
+            InetAddress host = InetAddress.getLoopbackAddress();
+            try (Socket first = new Socket(host, port);
+                    Socket second = new Socket(host, port);
+                    Socket third = new Socket(host, port)) {
+                assertThat(isClosedWithin(first, 30_000)).isTrue();
+                for (int call = 0; call < 3; call++) {
+                    assertThat(call(vertx, own, "127.0.0.1", port)).isEqualTo(200);
+                }
+                assertThat(isClosedWithin(second, 30_000)).isTrue();
+                assertThat(isClosedWithin(third, 1))
+                        .as("since finished ones don't count")
+                        .isFalse();
+            }
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    private static boolean isClosedWithin(Socket socket, int millis) throws IOException {
+        socket.setSoTimeout(millis);
+        try {
+            socket.getInputStream().readAllBytes();
+            return true;
+        } catch (SocketTimeoutException _) {
+            return false;
         }
     }
 
