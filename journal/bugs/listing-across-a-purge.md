@@ -5,7 +5,7 @@ State: fixed
 
 ## Who found it
 
-An independent tester, which is a model, saw it twice. A model reproduced and fixed it. For rarer cases, of which one stays open, see listing-across-a-reordering-purge.md.
+An independent tester, which is a model, saw it twice. A model reproduced and fixed it. For rarer cases, see listing-across-a-reordering-purge.md.
 
 ## How it showed
 

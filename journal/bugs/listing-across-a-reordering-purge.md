@@ -1,7 +1,7 @@
-# A fold and then a purge still end a listing
+# A fold and a purge ended a listing
 
 Names: listing-across-a-reordering-purge
-State: open
+State: fixed
 
 ## Who found it
 
@@ -15,7 +15,7 @@ The next page of a listing of the current version got 410, if during the listing
 2. a purge wrote a small table anew that its differences took above that (fixed);
 3. a fold followed a purge before the next page was asked for (fixed);
 4. a purge followed a fold, with no commit since the listing began (fixed);
-5. the same, and that fold took a large table below 32 MiB (open).
+5. the same, and that fold took a large table below 32 MiB (fixed).
 
 No wrong page is given.
 
@@ -30,7 +30,7 @@ A cursor whose files are gone starts over in the oldest layout that the history 
 
 ## Cost
 
-A table that a purge has shrunk keeps an index on its copies until its next fold or whole upload. One that a purge makes large is stored twice until the fold that is due at once.
+A table that a purge has shrunk keeps an index on its copies until its next whole upload. One that a purge makes large is stored twice until the fold that is due at once.
 
 ## Fix of the fourth
 
@@ -42,8 +42,12 @@ A listing whose files are gone tries the layouts from the oldest, with an empty 
 Such a purge writes the folded differences once more. It doesn't if the store has no room for uploads, or has lost them, and the listing then gets 410 as before.
 Writing the whole table in both orders was dropped: it would double what a purge after a nightly file writes and keeps.
 
+## Fix of the fifth
+
+A fold too keeps rows that are in row files in such, however few, so the table keeps its index until its next whole upload.
+
 ## Tests
 
 In `ListingsAcrossPurgesTest`, `listingGoesOnThoughThePurgeLeavesFewRows`, `listingGoesOnThoughThePurgeMakesItsTableALargeOne` and the first case of `listingsGoOnAcrossAFoldAndThenAPurge` failed before their fixes.
 `earlierOrderHasNoErasedRowAndGoesWithTheNextPurge` guards the erasure. `listingWhoseRowsComeInAnotherOrderNowGetsNoWrongPage`, which now has a store without room, shows the 410.
-`listingGoesOnAcrossAFoldThatLeavesFewRowsAndThenAPurge` is expected to fail.
+`listingGoesOnAcrossAFoldThatLeavesFewRowsAndThenAPurge` failed before the fifth fix.

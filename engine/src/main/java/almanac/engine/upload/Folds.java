@@ -90,7 +90,7 @@ public final class Folds {
      * Saves the rows of {@code source}, a file in the table's columns, as a file without differences, and has the copies fetch
      * that. The claim owns its objects, and closing it ends the work. A small file stays inline.
      *
-     * @param isPurge whether rows that are in row files stay in such, however few they are, and a full store takes them
+     * @param isPurge whether a full store takes its objects
      */
     public FileLayer rewrite(TableName name, Table table, FileLayer source, Claims.Held claim, boolean isPurge) {
         Settings.Sizes sizes = node.sizes();
@@ -135,7 +135,9 @@ public final class Folds {
         }
         FileBuilder builder = new FileBuilder(node, name, Duplicates.REFUSE, seed);
         FileLayer file;
-        if (builder.isSmall(rows) && !(isPurge && !source.rowSet().isEmpty() && rows.rows() > 0)) {
+        // Rows that are in row files stay in such, however few, since only those keep the order that a listing has
+        // begun.
+        if (builder.isSmall(rows) && (source.rowSet().isEmpty() || rows.rows() == 0)) {
             file = builder.keyed(rows, source.endsWithLineBreak(), workshop, objects);
             staging.add(file.files());
         } else {

@@ -15,10 +15,10 @@ import almanac.engine.commit.Edit;
 import almanac.engine.history.History;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.upload.DifferenceRoom;
 import almanac.format.Base;
 import almanac.format.FileLayer;
 import almanac.format.Snapshot;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -177,27 +177,26 @@ class ListingsAcrossPurgesTest {
     }
 
     @Test
-    @KnownBug("listing-across-a-reordering-purge")
     void listingGoesOnAcrossAFoldThatLeavesFewRowsAndThenAPurge() {
         Scene.aged(scene -> {
             scene.auditor.stop();
             scene.replace("", file(75, VALUE));
             Network.Hold fold = scene.network.holdRequests(Scene.starting("Fold"));
-            for (int from = 0; from < 40; from += 20) {
-                Stream<String> shorter = IntStream.range(from, from + 20).mapToObj(row -> "k" + row + ",m");
+            for (int from = 0;
+                    !DifferenceRoom.of(layer(scene), scene.cluster.settings.sizes())
+                            .isFoldDue();
+                    from += 10) {
+                Stream<String> shorter = IntStream.range(from, from + 10).mapToObj(row -> "k" + row + ",m");
                 scene.replace(
                         "mode=merge", Stream.concat(Stream.of("id,a"), shorter).toArray(String[]::new));
             }
-            if (layer(scene).rowSet().isEmpty() || layer(scene).differences().isEmpty()) {
-                throw new IllegalStateException("the table is not a large one with differences");
-            }
+            assertThat(layer(scene).rowSet().isEmpty()).isFalse();
             Listing listing = new Listing(scene, 10).read(1);
             fold.release();
             awaitFold(scene);
 
             purge(scene, "purge");
 
-            assertThatCode(listing::rest).doesNotThrowAnyException();
             assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(scene.rows());
         });
     }
