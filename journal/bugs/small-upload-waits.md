@@ -28,6 +28,7 @@ Those 20 MiB, and one more try for a rebase of small files that writes much. A t
 
 Under the load of memory-1, on a machine with three times as much work as cores, a trace of a quiet tenant's uploads of 3 MB showed no wait for the workspace any more. The slowest still took 12 s there, in queues for the builder's
 two computing threads and its two threads that fetch files. And over half got 429 from the budget of requests, before and after, since eight other tenants filled that.
+On a calmer machine the median was under 1 s, the slowest took 6 s, and a quarter got 429. The old code was not run there.
 
 ## Test
 
