@@ -8,6 +8,7 @@ import {
   cluster,
   colleagueSets,
   HOSTS,
+  name,
   numberedRows,
   openTable,
   page,
@@ -15,6 +16,7 @@ import {
   see,
   storedRow,
   storedRows,
+  tab,
   table,
   typeInto,
 } from "./browser.js";
@@ -201,6 +203,88 @@ export function typing() {
     await press("Control+z");
     await cell("silver").waitFor();
     assert.deepEqual(await storedRows(), HOSTS.replace("gold", "tin").split("\n").slice(1, -1));
+  });
+
+  async function goToPrices() {
+    await cluster.call("POST", `${table}-prices/replace`, "sku,price\nsku-1,9.00\n");
+    await page.goto(`${cluster.url}/#/tenants/acme/${name}-prices`);
+    await cell("9.00").waitFor();
+  }
+
+  it("undoes the edit in sight, and not one of another table that was saved after it", async () => {
+    await openTable();
+    const release = await holdBack(/\/row\?key=web-1$/);
+    await cell("gold").click();
+    await press(..."tin", "Enter");
+    await goToPrices();
+    await cell("9.00").click();
+    await press(..."typo", "Enter");
+    await see("Saved as version 2");
+    release();
+    await see(`${name}: Saved as version 2`);
+    await press("Control+z");
+    await cell("9.00").waitFor();
+    assert.equal((await storedRow("web-1")).tier, "tin");
+  });
+
+  it("offers no Undo for a deletion whose rows the user has left", async () => {
+    await openTable();
+    const release = await holdBack(/\/row\?key=web-1$/);
+    await cell("gold").click();
+    await press("Delete");
+    await button("Delete").click();
+    await tab("History");
+    await button("Restore by number").waitFor();
+    release();
+    await see("Deleted in version 2");
+    assert.equal(await button("Undo").count(), 0);
+  });
+
+  it("names the table in a question that comes up in another", async () => {
+    await openTable();
+    await typeInto("gold", "tin");
+    await colleagueSets("web-1", { tier: "theirs" });
+    const release = await holdBack(/\/row\?key=web-1&/);
+    await press("Enter");
+    await goToPrices();
+    release();
+    await see("Someone changed this cell");
+    assert.match(await page.getByRole("dialog").innerText(), new RegExp(`acme/${name}\\n`));
+    await button("Keep theirs").click();
+  });
+
+  it("takes no Enter in another table as the answer to a restore that was slow to ask", async () => {
+    await openTable();
+    await colleagueSets("web-1", { tier: "theirs" });
+    await tab("History");
+    await button("Restore version 1").waitFor();
+    const release = await holdBack(new RegExp(`/tables/${name}$`));
+    await button("Restore version 1").click();
+    await goToPrices();
+    await typeInto("9.00", "9.50");
+    release();
+    await page.waitForResponse(new RegExp(`/tables/${name}-prices$`));
+    await page.waitForResponse(new RegExp(`/tables/${name}-prices$`));
+    await press("Enter");
+    await see(/(Saved|Restored).* as version/);
+    assert.equal((await storedRow("web-1")).tier, "theirs");
+  });
+
+  it("labels a new row's fields once the columns above them have changed", async () => {
+    await openTable();
+    await button("Add row").click();
+    await press(..."web-4", "Tab");
+    await page.route(new RegExp(`/tables/${name}$`), (route) => route.abort());
+    await cluster.call("DELETE", table);
+    await cluster.call("POST", `${table}/replace`, "host,tier,team\nweb-1,tin,core\n");
+    await page.unrouteAll({ behavior: "wait" });
+    await cell("tin").waitFor();
+    assert.match(await page.locator(".grid thead").innerText(), /tier\s+team/);
+    assert.deepEqual(await page.locator(".draft small:visible").allInnerTexts(), ["host", "team", "tier"]);
+    await press(..."ops", "Tab", ..."tin", "Enter");
+    await see("Added in version 4");
+    assert.deepEqual(await storedRow("web-4"), { host: "web-4", team: "ops", tier: "tin" });
+    assert.equal(await page.locator(".draft small:visible").count(), 0);
   });
 
   it("takes no keys that were meant for cells as the answer to a question", async () => {

@@ -13,12 +13,12 @@ import { link } from "./table.js";
 import { tablePage } from "./table-page.js";
 import { poll } from "./timing.js";
 import { tokensPage } from "./tokens-page.js";
+import { nextView } from "./view.js";
 
 const TOKEN_CHECK_MILLIS = 5000;
 
 const main = element("main");
 const trail = element("nav", { className: "trail", ariaLabel: "Breadcrumbs" });
-let leaving = new AbortController();
 
 /**
  * @param {string[]} names the parts of the address
@@ -48,10 +48,8 @@ function showTrail([section, tenant = session.grant?.tenant ?? "", table]) {
 }
 
 async function navigate() {
-  leaving.abort();
+  const signal = nextView();
   dropUndo();
-  leaving = new AbortController();
-  const { signal } = leaving;
   main.ariaBusy = "true";
   let page;
   try {

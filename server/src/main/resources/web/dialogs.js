@@ -7,8 +7,6 @@ const TOAST_MILLIS = 8000;
 
 export const toasts = element("div", { className: "toasts", role: "status" });
 
-let toastTimer = 0;
-
 /**
  * @param {string} title
  * @param {...Content} content
@@ -64,6 +62,7 @@ export function inform(title, ...content) {
 /**
  * @typedef {object} Question
  * @property {string} title
+ * @property {{tenant: string, name: string}} [table] is named, since the user may have gone on to another
  * @property {string} accept
  * @property {string} [decline]
  * @property {boolean} [danger]
@@ -77,7 +76,9 @@ export function inform(title, ...content) {
  * @param {...Content} content
  * @returns {Promise<boolean>} whether it was accepted
  */
-export function confirm({ title, accept, decline = "Cancel", danger, unasked, deafMillis = 0, action }, ...content) {
+export function confirm(question, ...content) {
+  const { title, table, accept, decline = "Cancel", danger, unasked, deafMillis = 0, action } = question;
+  const place = table && element("p", "muted", `In ${table.tenant}/${table.name}`);
   const problem = element("div");
   const yes = element("button", danger ? "danger" : "primary", accept);
   const no = button(decline, () => dialog.close());
@@ -95,7 +96,10 @@ export function confirm({ title, accept, decline = "Cancel", danger, unasked, de
       focusFirst();
     }
   };
-  const dialog = openDialog(title, form(submit, "stack", ...content, problem, element("div", "actions end", no, yes)));
+  const dialog = openDialog(
+    title,
+    form(submit, "stack", place, ...content, problem, element("div", "actions end", no, yes)),
+  );
   const focusFirst = () => (dialog.querySelector("input") ?? (unasked ? dialog : yes)).focus();
   focusFirst();
   let hearsAt = performance.now() + deafMillis;
@@ -155,10 +159,24 @@ export function toast(text, undo) {
     element("span", {}, text),
     undo && button("Undo", takeBack, { ariaKeyShortcuts: "Control+z" }),
   );
-  toasts.querySelector(".toast:not(.bad)")?.remove();
+  for (const earlier of toasts.querySelectorAll(".toast:not(.bad)")) earlier.remove();
+  showForAWhile(shown);
+}
+
+/**
+ * News from a view that the user has left. An Undo that is on offer stays.
+ * @param {string} table its name
+ * @param {string} text
+ */
+export function toastFrom(table, text) {
+  for (const earlier of toasts.querySelectorAll(".toast:not(:has(button))")) earlier.remove();
+  showForAWhile(element("div", "toast", element("span", {}, `${table}: ${text}`)));
+}
+
+/** @param {HTMLElement} shown */
+function showForAWhile(shown) {
   toasts.append(shown);
-  clearTimeout(toastTimer);
-  toastTimer = setTimeout(() => shown.remove(), TOAST_MILLIS);
+  setTimeout(() => shown.remove(), TOAST_MILLIS);
 }
 
 /**

@@ -49,9 +49,12 @@ export function draftRow(shape, keyCells, add, next, discarded) {
   const line = element(
     "tr",
     "draft",
-    ...boxes.map(({ view }) => element("td", {}, view)),
+    ...boxes.map(({ view }, index) =>
+      element("td", {}, element("small", { hidden: true }, shape.columns[index]), view),
+    ),
     element("td", "row-action", actions),
   );
+  line.dataset.columns = JSON.stringify(shape.columns);
   line.onkeydown = (event) => {
     if (event.isComposing) return;
     if (event.key === "Escape") discard();
@@ -66,4 +69,16 @@ export function draftRow(shape, keyCells, add, next, discarded) {
   };
   guardTyping(line, () => boxes.some((box) => box.isChanged()));
   return line;
+}
+
+/**
+ * Fields keep their places under the user's typing, so each says its column once the headings no longer do.
+ * @param {HTMLTableSectionElement} drafts
+ * @param {{columns: string[]}} shape that the headings show
+ */
+export function labelOutdatedDrafts(drafts, { columns }) {
+  for (const line of drafts.rows) {
+    const fits = line.dataset.columns === JSON.stringify(columns);
+    for (const label of line.querySelectorAll("small")) label.hidden = fits;
+  }
 }

@@ -9,6 +9,7 @@ import { MATCHES } from "./keys.js";
 import { isAdmin, mayWrite } from "./session.js";
 import { link, Table, tenantPath } from "./table.js";
 import { startUpload } from "./table-page.js";
+import { currentView, goOn } from "./view.js";
 
 const MAX_SHOWN = 300;
 
@@ -113,6 +114,7 @@ function nameInput(value) {
 }
 
 async function createTenant() {
+  const view = currentView();
   const name = nameInput("");
   const action = async () => {
     const path = tenantPath(name.value);
@@ -123,16 +125,17 @@ async function createTenant() {
     await write("PUT", path, { expects: "tenant" });
   };
   if (await confirm({ title: "New tenant", accept: "Create", action }, field("Name", name))) {
-    location.assign(link(name.value));
+    goOn(view, link(name.value));
   }
 }
 
 /** @param {string} tenant */
 async function deleteTenant(tenant) {
+  const view = currentView();
   const action = () => write("DELETE", tenantPath(tenant), { expects: "tenant", signal: new AbortController().signal });
   const effect = "Its tokens stop working, and all its tables are erased with their history. This can't be undone.";
   if (await confirmByName({ title: `Delete ${tenant}?`, accept: "Delete it", action }, tenant, effect)) {
-    location.assign("#/");
+    goOn(view, "#/");
     toast(`Deleted ${tenant}`);
   }
 }
@@ -142,6 +145,7 @@ async function deleteTenant(tenant) {
  * @param {File} [file]
  */
 async function createTable(tenant, file) {
+  const view = currentView();
   const name = nameInput(file?.name.split(".")[0].replace(/[^\w-]+/g, "_") ?? "");
   const columns = element("input", { placeholder: "host, team, tier", spellcheck: false });
   const keyCount = element("input", { type: "number", min: "1", value: "1", required: true });
@@ -154,8 +158,8 @@ async function createTable(tenant, file) {
       .filter(Boolean);
     const body = { key: names.slice(0, keyCount.valueAsNumber), match: match.value, columns: names };
     if (names.length > 0) await table.commit("PUT", "", { body });
-    if (file) await startUpload(table, file);
-    else location.assign(table.link(names.length > 0 ? "rows" : "upload"));
+    if (file) await startUpload(table, file, view);
+    else goOn(view, table.link(names.length > 0 ? "rows" : "upload"));
   };
   const keyFields = element(
     "div",

@@ -2,6 +2,7 @@
 
 import { confirm, toast } from "./dialogs.js";
 import { choice, element, field } from "./dom.js";
+import { currentView } from "./view.js";
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -21,8 +22,7 @@ async function goBack(table, subpath, body) {
  * The history keeps only so many uploads, and going back counts as one.
  * @param {Table} table
  */
-async function expiryNote(table) {
-  await table.refresh();
+function expiryNote(table) {
   if (!table.description) return element("p", "muted", "This counts as an upload, so the oldest one may expire.");
   const { oldest_version: oldest, oldest_version_after_upload: kept } = table.description;
   const lost = kept - oldest === 1 ? `Version ${oldest}` : `Versions ${oldest} to ${kept - 1}`;
@@ -36,16 +36,27 @@ async function expiryNote(table) {
 }
 
 /**
+ * A question that Enter accepts must not open in a view that the user has gone on to.
+ * @param {Table} table
+ */
+async function isInSightAfterRefresh(table) {
+  const view = currentView();
+  await table.refresh();
+  return !view.aborted;
+}
+
+/**
  * @param {Table} table
  * @param {string} upload
  * @param {number} version that the upload made
  */
 export async function undoUpload(table, upload, version) {
+  if (!(await isInSightAfterRefresh(table))) return false;
   const action = async () => toast(`Undone, as version ${await goBack(table, `/uploads/${upload}/undo`)}`);
   return confirm(
-    { title: `Undo version ${version}?`, accept: "Undo it", action },
+    { title: `Undo version ${version}?`, table, accept: "Undo it", action },
     element("p", {}, "The rows that it changed or removed come back. Edits made during and after it stay."),
-    await expiryNote(table),
+    expiryNote(table),
   );
 }
 
@@ -55,6 +66,7 @@ export async function undoUpload(table, upload, version) {
  * @param {number} base the newest version that the user has seen in the history
  */
 export async function restoreVersion(table, version, base) {
+  if (!(await isInSightAfterRefresh(table))) return false;
   const wanted = element("input", { type: "number", min: "1", required: true, value: String(version ?? "") });
   const rebase = element("input", { type: "checkbox" });
   const action = async () => {
@@ -62,10 +74,16 @@ export async function restoreVersion(table, version, base) {
     toast(`Restored version ${body.version}, as version ${await goBack(table, "/restore", body)}`);
   };
   return confirm(
-    { title: version ? `Restore version ${version}?` : "Restore a version", accept: "Restore", danger: true, action },
+    {
+      title: version ? `Restore version ${version}?` : "Restore a version",
+      table,
+      accept: "Restore",
+      danger: true,
+      action,
+    },
     version === null && field("Version", wanted),
     element("p", {}, `Its rows and columns become a new version, in place of all changes up to version ${base}.`),
-    await expiryNote(table),
+    expiryNote(table),
     choice(rebase, `Keep edits made after version ${base}`, "Otherwise any such edit stops the restore."),
   );
 }

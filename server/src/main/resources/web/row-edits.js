@@ -57,6 +57,7 @@ export function saveCell(table, key, seen, column, value) {
       const body = { ...seen, [column]: value };
       const question = {
         title: "Someone deleted this row",
+        table,
         accept: "Add it back",
         decline: "Leave it deleted",
       };
@@ -67,7 +68,7 @@ export function saveCell(table, key, seen, column, value) {
     if (!Object.hasOwn(row, column)) throw new Error(`The column ${brief(column)} was renamed or removed meanwhile.`);
     const theirs = cellOf(row, column);
     if (theirs === value) return null;
-    if (theirs !== known && !(await prefersOwn(key, column, before, theirs, value))) return null;
+    if (theirs !== known && !(await prefersOwn(table, key, column, before, theirs, value))) return null;
     known = theirs;
     const held = await heldColumns(table, key, row);
     return {
@@ -79,19 +80,20 @@ export function saveCell(table, key, seen, column, value) {
 }
 
 /**
+ * @param {Table} table
  * @param {string} key
  * @param {string} column
  * @param {string} before
  * @param {string} theirs
  * @param {string} own
  */
-function prefersOwn(key, column, before, theirs, own) {
+function prefersOwn(table, key, column, before, theirs, own) {
   const values = Object.entries({ "It was": before, Theirs: theirs, Yours: own }).flatMap(([label, value]) => [
     element("dt", {}, label),
     element("dd", {}, value),
   ]);
   return interrupt(
-    { title: "Someone changed this cell", accept: "Save mine", decline: "Keep theirs" },
+    { title: "Someone changed this cell", table, accept: "Save mine", decline: "Keep theirs" },
     element(
       "p",
       {},
@@ -112,7 +114,7 @@ function prefersOwn(key, column, before, theirs, own) {
  */
 export function addRow(table, key, row) {
   return onCurrentRow(table, key, async (existing, headers) => {
-    const question = { title: "That key already has a row", accept: "Replace it", danger: true };
+    const question = { title: "That key already has a row", table, accept: "Replace it", danger: true };
     if (existing && !(await interrupt(question, changesTable([{ key, before: existing, after: row }])))) return null;
     return table.commit("PUT", ROW, { query: { key }, body: row, headers });
   });
@@ -130,6 +132,7 @@ export function deleteRow(table, key, seen) {
     const changed = Object.keys(row).some((column) => row[column] !== cellOf(seen, column));
     const question = {
       title: "Someone changed this row",
+      table,
       accept: "Delete it anyway",
       decline: "Keep it",
       danger: true,

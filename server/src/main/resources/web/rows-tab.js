@@ -2,9 +2,9 @@
 
 import { OutcomeUnknown } from "./api.js";
 import { changesTable } from "./changes.js";
-import { confirm, dropUndo, toast, toastError } from "./dialogs.js";
+import { confirm, dropUndo, toast, toastError, toastFrom } from "./dialogs.js";
 import { button, element, emptyState, errorNote, fill, form, messageOf } from "./dom.js";
-import { draftRow } from "./draft-row.js";
+import { draftRow, labelOutdatedDrafts } from "./draft-row.js";
 import { brief, cellsOf } from "./format.js";
 import { Grid } from "./grid.js";
 import { marksOf } from "./held-edits.js";
@@ -23,13 +23,14 @@ import { undoDeletion, undoneDeletionText, undoPatch } from "./undo.js";
  * @param {AbortSignal} signal
  */
 export function rowsTab(table, signal) {
-  const tab = new RowsTab(table);
+  const tab = new RowsTab(table, signal);
   table.watch(() => tab.catchUp(), signal);
   return tab.view;
 }
 
 class RowsTab {
   #table;
+  #left;
   #pages;
   #loads = inTurn();
   #waitingLoads = 0;
@@ -67,9 +68,13 @@ class RowsTab {
   #sheet = element("div", "sheet", this.#grid.view, this.#notice);
   view = element("div", "stack rows-tab", this.#toolbar, this.#problem, this.#sheet);
 
-  /** @param {Table} table */
-  constructor(table) {
+  /**
+   * @param {Table} table
+   * @param {AbortSignal} left fires when the user leaves the tab, whose writes carry on
+   */
+  constructor(table, left) {
     this.#table = table;
+    this.#left = left;
     this.#pages = new RowPages(table);
     this.#find.oninput = () => this.#waitingLoads < 2 && this.#load();
     this.#find.onkeydown = (event) => {
@@ -131,6 +136,7 @@ class RowsTab {
     if (this.#notice.textContent !== (notice?.textContent ?? "")) fill(this.#notice, notice);
     if (!screen) return;
     this.#grid.show(screen);
+    labelOutdatedDrafts(this.#grid.draftArea, screen);
     this.#markEdits();
     this.#find.placeholder = screen.order
       ? "Find in any column"
@@ -198,12 +204,22 @@ class RowsTab {
   async #write(what, edit) {
     this.#editsBegun++;
     dropUndo();
-    const result = await guardAgainstLeaving(this.#writes(edit)).catch((error) =>
-      toastError(`${error instanceof OutcomeUnknown ? "Tried to" : "Couldn't"} ${what}. ${messageOf(error)}`),
-    );
+    const result = await guardAgainstLeaving(this.#writes(edit)).catch((error) => {
+      const place = this.#left.aborted ? ` in ${this.#table.name}` : "";
+      toastError(`${error instanceof OutcomeUnknown ? "Tried to" : "Couldn't"} ${what}${place}. ${messageOf(error)}`);
+    });
     await this.#load();
     this.#table.refresh();
     return result;
+  }
+
+  /**
+   * @param {string} text
+   * @param {() => unknown} [undo] is offered only while the rows are in sight
+   */
+  #announce(text, undo) {
+    if (this.#left.aborted) toastFrom(this.#table.name, text);
+    else toast(text, undo);
   }
 
   /**
@@ -226,7 +242,7 @@ class RowsTab {
         : saveCell(this.#table, key, edited, column, saved.replaced);
     };
     const undo = () => this.#save(key, edited, column, saved.replaced, takeBack);
-    toast(`Saved as version ${saved.version}`, turn === this.#editsBegun ? undo : undefined);
+    this.#announce(`Saved as version ${saved.version}`, turn === this.#editsBegun ? undo : undefined);
   }
 
   /**
@@ -234,7 +250,7 @@ class RowsTab {
    * @param {Row} seen
    */
   async #remove(key, seen) {
-    const question = { title: "Delete this row?", accept: "Delete", danger: true, unasked: true };
+    const question = { title: "Delete this row?", table: this.#table, accept: "Delete", danger: true, unasked: true };
     if (!(await confirm(question, changesTable([{ key, before: seen, after: null }])))) return;
     const turn = this.#editsBegun + 1;
     const deleted = await this.#write(`delete ${brief(key)}`, () => deleteRow(this.#table, key, seen));
@@ -243,7 +259,7 @@ class RowsTab {
     const takeBack = async () =>
       (held && (await undoDeletion(this.#table, key, cellsOf(row, held), version))) ?? addRow(this.#table, key, row);
     const undo = () => this.#insert(key, takeBack, (undone) => undoneDeletionText(this.#table, key, undone));
-    toast(`Deleted in version ${version}`, turn === this.#editsBegun ? undo : undefined);
+    this.#announce(`Deleted in version ${version}`, turn === this.#editsBegun ? undo : undefined);
   }
 
   /** @param {string} key */
@@ -272,7 +288,7 @@ class RowsTab {
     this.#pages.expect(key);
     const version = await this.#write(`add ${brief(key)}`, add);
     if (!version) return false;
-    toast(await report(version));
+    this.#announce(await report(version));
     return true;
   }
 }

@@ -5,6 +5,7 @@ import { confirm, confirmByName, toast } from "./dialogs.js";
 import { button, choice, element, emptyState, field, form, plainTable, select, tableRow } from "./dom.js";
 import { guardTyping } from "./leaving.js";
 import { ON_CLASH } from "./upload-options.js";
+import { currentView, goOn } from "./view.js";
 
 /** @typedef {import("./table.js").Table} Table */
 
@@ -82,7 +83,7 @@ function settingsForm(table, signal) {
     if (table.failure) throw table.failure;
     const changes = touched().map(([name, control]) => ({ name, own: entered(control), theirs: stored(name) }));
     const contested = changes.filter(({ name, theirs }) => theirs !== seen[name]);
-    if (contested.length > 0 && !(await prefersOwn(contested))) return;
+    if (contested.length > 0 && !(await prefersOwn(table, contested))) return;
     await write("PATCH", table.path, {
       body: Object.fromEntries(changes.map(({ name, own }) => [name, own])),
       expects: "copies",
@@ -119,11 +120,14 @@ function entered(control) {
   return control.type === "checkbox" ? control.checked : control.valueAsNumber;
 }
 
-/** @param {{name: string, own: unknown, theirs: unknown}[]} contested */
-function prefersOwn(contested) {
+/**
+ * @param {Table} table
+ * @param {{name: string, own: unknown, theirs: unknown}[]} contested
+ */
+function prefersOwn(table, contested) {
   const lines = contested.map(({ name, own, theirs }) => tableRow(LABELS[name], `${theirs}`, `${own}`));
   return confirm(
-    { title: "Someone changed these settings too", accept: "Save mine", unasked: true },
+    { title: "Someone changed these settings too", table, accept: "Save mine", unasked: true },
     plainTable(["Setting", "Theirs", "Yours"], lines),
   );
 }
@@ -141,7 +145,7 @@ async function purge(table) {
 
 /** @param {Table} table */
 async function drop(table) {
+  const view = currentView();
   const question = { title: `Drop ${table.name}?`, accept: "Drop it", action: () => table.commit("DELETE", "") };
-  if (await confirmByName(question, table.name, "Its lookups fail from then on."))
-    location.assign(table.link("history"));
+  if (await confirmByName(question, table.name, "Its lookups fail from then on.")) goOn(view, table.link("history"));
 }

@@ -35,10 +35,12 @@ function uploadTabOf(table) {
 /**
  * @param {Table} table
  * @param {File} file
+ * @param {AbortSignal} from the view that took the file
  */
-export async function startUpload(table, file) {
+export async function startUpload(table, file, from) {
   const tab = uploadTabOf(table);
   await tab.table.refresh();
+  if (from.aborted) return;
   location.assign(table.link("upload"));
   tab.choose(file);
 }
@@ -55,7 +57,7 @@ export async function tablePage(tenant, name, wantedTab, signal) {
   await table.refresh();
   if (table.failure && !table.description) throw table.failure;
   poll(() => table.refresh(), REFRESH_MILLIS, signal);
-  if (mayWrite()) acceptDrops((file) => startUpload(table, file), `Drop to upload into ${name}`, signal);
+  if (mayWrite()) acceptDrops((file) => startUpload(table, file, signal), `Drop to upload into ${name}`, signal);
 
   const onlyClashes = wantedTab === "clashes";
   /** @type {Record<string, () => HTMLElement>} */

@@ -1,7 +1,7 @@
 // The Upload tab: choose a file, preview it, commit it, and see what became of the edits.
 
 import { OutcomeUnknown } from "./api.js";
-import { confirm, toast, toastError } from "./dialogs.js";
+import { confirm, toastError, toastFrom } from "./dialogs.js";
 import { button, element, fill, form } from "./dom.js";
 import { formatOf } from "./files.js";
 import { bytes } from "./format.js";
@@ -219,6 +219,7 @@ class FileUpload {
       seen = table.version;
       const question = {
         title: "The preview is out of date",
+        table,
         accept: "Upload anyway",
         danger: replaced,
         unasked: true,
@@ -266,7 +267,7 @@ class FileUpload {
       clashes,
       !options.as_edits && editsReport(table, result),
     );
-    if (!this.view.isConnected) toast(`${table.name}: ${summary}`);
+    if (!this.view.isConnected) toastFrom(table.name, summary);
   }
 
   /** A clash lasts, so the same file settles it even after it was uploaded. */
