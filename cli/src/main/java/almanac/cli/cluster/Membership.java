@@ -10,6 +10,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
+import almanac.server.store.Leavers;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
@@ -134,16 +135,21 @@ public final class Membership implements AutoCloseable {
         if (node.has(Role.POINTER)) {
             map.set(RETIRED, id, new Draining(System.currentTimeMillis()));
         }
-        apply(next, rollout);
-        if (Ports.isListening(node) || machines instanceof Machines.Local) {
-            machines.stop(next, List.of(node));
-            watch.await(id + " has stopped", () -> !Ports.isListening(node));
+        if (node.has(Role.STORE)) {
+            map.set(Leavers.FAMILY, id, Ports.isListening(node) ? node : null);
         }
+        apply(next, rollout);
         try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
-            remaining.set(Draining.FAMILY, id, null);
+            // Until then the others copy from it.
             if (node.has(Role.STORE)) {
                 awaitOneListOfStores(next, remaining, null);
+                remaining.set(Leavers.FAMILY, id, null);
             }
+            if (Ports.isListening(node) || machines instanceof Machines.Local) {
+                machines.stop(next, List.of(node));
+                watch.await(id + " has stopped", () -> !Ports.isListening(node));
+            }
+            remaining.set(Draining.FAMILY, id, null);
         }
         return node;
     }

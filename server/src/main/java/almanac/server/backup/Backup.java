@@ -35,6 +35,7 @@ import almanac.server.node.Patiently;
 import almanac.server.s3.ObjectStores;
 import almanac.server.store.ClosableObjectStore;
 import almanac.server.store.Disk;
+import almanac.server.store.Leavers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +79,7 @@ public final class Backup {
             LastBackup.FAMILY,
             Draining.FAMILY,
             StoreLists.FAMILY,
+            Leavers.FAMILY,
             FolderTag.FAMILY,
             Identity.FAMILY,
             Lineage.ORIGIN,

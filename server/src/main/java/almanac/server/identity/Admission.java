@@ -7,6 +7,7 @@ import almanac.engine.Node;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.NodeConfig;
+import almanac.server.store.Leavers;
 import almanac.server.store.StoreService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -98,6 +99,8 @@ public final class Admission {
         if (point == null || !node.catalog().hasSynced()) {
             return;
         }
+        // Once it is enrolled the node vouches for absences, so it must know all its peers by then.
+        service.heedLeavers(Leavers.in(node.catalog()));
         FolderTag own = tag;
         enrolled = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
         refusal = enrolled ? null : refusal;

@@ -2,15 +2,17 @@ package almanac.server.store;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The objects that peers hold and this node should, but had no room to catch up on. It can't tell a refused put among them from
  * a saved one, so it calls none of them absent, and lists them all. Any thread.
  */
-record Missed(List<PeerFollower> followers) {
+record Missed(Supplier<Stream<PeerFollower>> followers) {
     /** Ask before the catalog, or an object that is copied in between is in neither. */
     boolean has(String name) {
-        return followers.stream()
+        return followers.get()
                 .anyMatch(follower ->
                         follower.missed(name, name::equals).findAny().isPresent());
     }
@@ -19,7 +21,7 @@ record Missed(List<PeerFollower> followers) {
     List<Seal> listWith(Catalog catalog, String prefix, String after, int limit) {
         String from = after.compareTo(prefix) < 0 ? prefix : after;
         TreeMap<String, Seal> seals = new TreeMap<>();
-        for (PeerFollower follower : followers) {
+        for (PeerFollower follower : followers.get().toList()) {
             follower.missed(from, name -> name.startsWith(prefix))
                     .filter(seal -> !seal.name().equals(after))
                     .limit(limit)

@@ -174,6 +174,10 @@ final class PeerFollower {
         return peer.isSuspect() || (asked != null && System.nanoTime() - asked > ANSWER_NANOS);
     }
 
+    long silentMillis() {
+        return peer.silentMillis();
+    }
+
     String peerId() {
         return peer.node().id();
     }

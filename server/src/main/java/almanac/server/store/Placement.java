@@ -41,6 +41,10 @@ final class Placement {
         return nodes;
     }
 
+    boolean has(String id) {
+        return nodes.stream().anyMatch(each -> each.node().id().equals(id));
+    }
+
     Replica node(String id) {
         return nodes.stream()
                 .filter(each -> each.node().id().equals(id))

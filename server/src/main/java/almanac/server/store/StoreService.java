@@ -20,8 +20,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,8 @@ public final class StoreService implements AutoCloseable {
     private final Line probes;
     private final Line repairs;
     private final List<PeerFollower> followers;
+    private final Leavers leavers;
+    private final Placement placement;
     private final Upkeep upkeep;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private final CountDownLatch closing = new CountDownLatch(1);
@@ -61,7 +65,7 @@ public final class StoreService implements AutoCloseable {
             throws IOException {
         this.troubles = troubles;
         this.inDoubt = inDoubt;
-        Placement placement = new Placement(cluster);
+        placement = new Placement(cluster);
         Replica self = placement.nodes().stream()
                 .filter(each -> each.node().id().equals(node.id()))
                 .findFirst()
@@ -77,14 +81,10 @@ public final class StoreService implements AutoCloseable {
         repairs = new Line(repairLoops, Lane.BULK, network);
         Replica.watch(peers, probes);
         PeerCopies copies = new PeerCopies(objects, reads, repairs);
-        followers = peers.stream()
-                .map(peer -> new PeerFollower(
-                        peer,
-                        repairs,
-                        copies,
-                        name -> placement.holders(name).contains(self),
-                        2 * settings.repairMillis()))
-                .toList();
+        Function<Replica, PeerFollower> follow = peer -> new PeerFollower(
+                peer, repairs, copies, name -> placement.holders(name).contains(self), 2 * settings.repairMillis());
+        followers = peers.stream().map(follow).toList();
+        leavers = new Leavers(probes, follow);
         LaneServer.Node served = new LaneServer.Node(
                 objects,
                 reads,
@@ -92,7 +92,7 @@ public final class StoreService implements AutoCloseable {
                 () -> recovered,
                 inDoubt,
                 this::hasCompared,
-                new Missed(followers),
+                new Missed(this::allFollowers),
                 () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
         prompt = new LaneServer(Lane.PROMPT, served, network);
         bulk = new LaneServer(Lane.BULK, served, network);
@@ -131,17 +131,22 @@ public final class StoreService implements AutoCloseable {
      * one peer may have the only other copy of an object, so no peer can be left out.
      */
     public boolean isReady() {
-        return hasCompared() && followers.stream().allMatch(PeerFollower::isReconciled);
+        return hasCompared() && allFollowers().allMatch(PeerFollower::isReconciled);
     }
 
     /** The same, but for the objects that it has {@link Missed}. */
     private boolean hasCompared() {
-        return recovered && !inDoubt.getAsBoolean() && followers.stream().allMatch(PeerFollower::hasCompared);
+        return recovered && !inDoubt.getAsBoolean() && allFollowers().allMatch(PeerFollower::hasCompared);
     }
 
     /** The node is ready again only once it has copied what it lacks, as after a start. */
     public void reconcileAnew() {
-        followers.forEach(PeerFollower::startOver);
+        allFollowers().forEach(PeerFollower::startOver);
+    }
+
+    /** Takes the {@link Leavers} as they are now. Those that this node's list still has are its peers anyway. */
+    public void heedLeavers(List<NodeConfig> nodes) {
+        leavers.set(nodes.stream().filter(node -> !placement.has(node.id())).toList());
     }
 
     public Map<String, Object> status() {
@@ -152,7 +157,7 @@ public final class StoreService implements AutoCloseable {
         status.put("objects", (long) objects.catalog().objects());
         status.put("files", objects.files());
         status.put("bytes", objects.bytes());
-        long lacking = followers.stream().mapToLong(PeerFollower::backlog).max().orElse(0);
+        long lacking = allFollowers().mapToLong(PeerFollower::backlog).max().orElse(0);
         status.put("repair_backlog", lacking + reads.corrupt().size());
         status.put("corrupt_objects_found", reads.corruptFound());
         status.put("waiting_for", peers(each -> !each.isReconciled()));
@@ -187,12 +192,16 @@ public final class StoreService implements AutoCloseable {
         return objects.catalog();
     }
 
+    private Stream<PeerFollower> allFollowers() {
+        return Stream.concat(followers.stream(), leavers.followers());
+    }
+
     private List<String> peers(Predicate<PeerFollower> test) {
-        return followers.stream().filter(test).map(PeerFollower::peerId).toList();
+        return allFollowers().filter(test).map(PeerFollower::peerId).toList();
     }
 
     private long repairLagMillis() {
-        return followers.stream().mapToLong(PeerFollower::lagMillis).max().orElse(0);
+        return allFollowers().mapToLong(PeerFollower::lagMillis).max().orElse(0);
     }
 
     private boolean recover() {
@@ -222,6 +231,7 @@ public final class StoreService implements AutoCloseable {
             LongSupplier pause = () -> follower.hasCompared() ? repairMillis : RECONCILE_RETRY_MILLIS;
             repeat("store-follow-" + follower.peerId(), pause, follower::catchUp);
         }
+        repeat("store-follow-leavers", () -> hasCompared() ? repairMillis : RECONCILE_RETRY_MILLIS, leavers::catchUp);
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
         repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(folder.resolve(Disk.IDENTITY_FILE)));
         repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);

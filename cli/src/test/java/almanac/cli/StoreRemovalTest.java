@@ -1,0 +1,101 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.cluster.Folders;
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Membership;
+import almanac.cli.cluster.Ports;
+import almanac.client.Almanac;
+import almanac.client.Csv;
+import almanac.server.config.ClusterConfig;
+import almanac.server.pointer.PointerService;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One fault while a running store node is removed. It strikes when the first of the others is down for its restart. */
+class StoreRemovalTest {
+    private static final int TABLES = 24;
+
+    private interface Fault {
+        void strike() throws IOException, InterruptedException;
+    }
+
+    private Installation almanac;
+
+    @BeforeEach
+    void start(@TempDir Path home) throws Exception {
+        almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,commit,build,serve"
+                + " 127.0.0.1=store".repeat(4));
+        ClusterConfig config = cluster().config();
+        PointerService.format(config, config.nodes().getFirst());
+        cluster().up();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster().killAll();
+    }
+
+    @Test
+    void lostDiskCostsNoWriteThatTheLeavingNodeSaved() throws Exception {
+        removeWhile(() -> {
+            cluster().kill("store-2");
+            Folders.delete(cluster().config().folderOf(cluster().config().node("store-2")));
+            cluster().launch("store-2");
+        });
+    }
+
+    @Test
+    void leavingNodeMayDie() throws Exception {
+        LocalCluster before = cluster();
+        removeWhile(() -> before.kill("store-4"));
+    }
+
+    private void removeWhile(Fault fault) throws Exception {
+        LocalCluster before = cluster();
+        AtomicBoolean struck = new AtomicBoolean();
+        try (Membership membership = new Membership(
+                before,
+                line -> {
+                    if (line.equals("Starting store-1") && struck.compareAndSet(false, true)) {
+                        uploadAnd(fault);
+                    }
+                },
+                true)) {
+            membership.remove("store-4");
+        }
+
+        assertThat(struck).isTrue();
+        assertThat(before.process("store-4")).isEmpty();
+        for (int table = 0; table < TABLES; table++) {
+            assertThat(almanac.ok("export acme/t" + table + " --dir data").out().lines())
+                    .containsExactly("sku,price", "a," + table);
+        }
+    }
+
+    private void uploadAnd(Fault fault) {
+        ClusterConfig config = cluster().config();
+        Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken());
+        admin.createTenant("acme");
+        for (int table = 0; table < TABLES; table++) {
+            admin.table("acme/t" + table).replace(Csv.of("sku,price\na," + table + "\n"));
+        }
+        try {
+            fault.strike();
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private LocalCluster cluster() {
+        return LocalCluster.open(almanac.home().resolve("data"));
+    }
+}
