@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 record Missed(Supplier<Stream<PeerFollower>> followers) {
     /** Ask before the catalog, or an object that is copied in between is in neither. */
     boolean has(String name) {
-        return followers.get()
+        return followers
+                .get()
                 .anyMatch(follower ->
                         follower.missed(name, name::equals).findAny().isPresent());
     }
