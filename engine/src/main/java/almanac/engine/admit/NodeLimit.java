@@ -3,7 +3,6 @@ package almanac.engine.admit;
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
 
 /**
  * That work never fits is the verdict of one node. Heaps differ, so another may save a write that this one can't hold. It is
@@ -19,11 +18,8 @@ public final class NodeLimit {
     }
 
     public static boolean isCauseOf(Throwable failure) {
-        return AlmanacException.unwrap(failure) instanceof AlmanacException e && isCauseOf(e.problem());
-    }
-
-    public static boolean isCauseOf(Problem problem) {
-        return problem.details().containsKey(FIELD);
+        return AlmanacException.unwrap(failure) instanceof AlmanacException e
+                && e.problem().details().containsKey(FIELD);
     }
 
     /** What a writer is told of a failure that was not saved as its key's outcome. Under a key, this one is no refusal. */

@@ -9,7 +9,6 @@ import almanac.engine.KeyChoice;
 import almanac.engine.Problem;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
-import almanac.engine.admit.NodeLimit;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Family;
@@ -120,8 +119,8 @@ public record Upload(
     }
 
     /**
-     * Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. Not so if
-     * the builder was too small, since a larger one could then save the same file.
+     * Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. But what is too
+     * large may rest on the builder's heap or on the table's edits, so that the same file could pass later.
      */
     public static boolean bindsKey(Outcome.Ended end) {
         Problem problem = end.problem();
@@ -130,11 +129,12 @@ public record Upload(
                     case CONFLICT,
                             SCHEMA_MISMATCH,
                             TOO_FEW_ROWS,
+                            TOO_LARGE,
                             TABLE_NOT_FOUND,
                             INVALID_BASE,
                             VERSION_EXPIRED,
                             VERSION_NOT_FOUND -> true;
-                    default -> problem.details().containsKey(RuleOptions.RENAME) || NodeLimit.isCauseOf(problem);
+                    default -> problem.details().containsKey(RuleOptions.RENAME);
                 };
     }
 

@@ -9,6 +9,8 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.upload.UploadResult;
 import almanac.format.FileChanges;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Exports that were changed by hand, and come back as edits. */
@@ -29,6 +31,27 @@ class HandEditsTest {
             scene.replace("", FILE);
             assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,colleague", "k3,3,3", "k4,4,4");
         });
+    }
+
+    @Test
+    void fileThatWasRefusedForTheWidthOfItsRowsEditsStaysRefusedUnderItsKey() {
+        Scene.small(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", priced("1")).version();
+            scene.auditor.stop();
+            String wide = "b=" + "x".repeat(1_000_000);
+            IntStream.range(0, 68).forEach(row -> scene.patch("k" + row, wide));
+            Ask ask = scene.upload(Scene.TABLE, asEdits, priced("2"));
+            assertRefused(ErrorCode.TOO_LARGE, () -> scene.send(ask));
+
+            IntStream.range(0, 10).forEach(row -> scene.patch("k" + row, "b=short"));
+
+            assertRefused(ErrorCode.TOO_LARGE, () -> scene.send(ask));
+        });
+    }
+
+    private static String[] priced(String price) {
+        return Stream.concat(Stream.of("id,a,b"), IntStream.range(0, 68).mapToObj(row -> "k" + row + "," + price + ",0"))
+                .toArray(String[]::new);
     }
 
     @Test
