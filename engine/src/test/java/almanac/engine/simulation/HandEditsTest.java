@@ -50,7 +50,8 @@ class HandEditsTest {
     }
 
     private static String[] priced(String price) {
-        return Stream.concat(Stream.of("id,a,b"), IntStream.range(0, 68).mapToObj(row -> "k" + row + "," + price + ",0"))
+        return Stream.concat(
+                        Stream.of("id,a,b"), IntStream.range(0, 68).mapToObj(row -> "k" + row + "," + price + ",0"))
                 .toArray(String[]::new);
     }
 
