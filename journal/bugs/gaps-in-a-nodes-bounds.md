@@ -1,6 +1,6 @@
 # The second list of gaps in a node's bounds
 
-Names: invariant 9; heap-1 to heap-5; CutOffWatch; unfinished TLS handshakes
+Names: invariant 9; heap-1 to heap-7; CutOffWatch; unfinished TLS handshakes
 State: fixed
 
 ## Who found it
@@ -20,9 +20,9 @@ Models, by reading. Another model tried them on clusters with a builder of 512 M
 | Copies for a full node | Not run. A change of `copies` had the same gap as the balancer | Neither gives it one. The balancer does once there is room | A table can lack a copy meanwhile, or have none if its only holder is lost |
 | Mappings of row files | Not run: it takes hundreds of gigabytes | Past three quarters of `vm.max_map_count`, a file is refused as on a full disk | That quarter |
 | `CutOffWatch` gave back a charge while the work ran on | Not run | The charge lasts until the work ends | None known |
-| The sum of a builder's bounds | Not shown: with 36,000 tables, about all that a serving node of 256 MB takes, and 131 MB in use beforehand, the load of memory-1 ended nothing in one run. It was slow: an upload of 3 MB took 21 s | None | |
+| The sum of a builder's bounds | **Real.** With 86,000 tables and a full cache, the load of memory-1 ended it in 32 s. With 36,000 it lived, slowly: an upload of 3 MB took 21 s | A builder is full once records and copies take an eighth of its heap, and not half | It takes a quarter as many tables: 44,000 with 512 MB, and a million need 12 GB. One that is past that already still has too little room |
 
 ## Test
 
-`BoundedNodesTest`, `ListingsTest`, `MovingCopiesTest.fullNodesGetNoCopyByAMoveOrASettingUntilTheyHaveRoom`, `CopyFolderTest.filePastTheLimitOfMappingsIsRefusedAsOnAFullDiskUntilAnotherHasGone` and
+`BoundedNodesTest`, `HardQuotasTest.builderIsFullSoonerThanAnotherNodeWithItsHeap`, `ListingsTest`, `MovingCopiesTest.fullNodesGetNoCopyByAMoveOrASettingUntilTheyHaveRoom`, `CopyFolderTest.filePastTheLimitOfMappingsIsRefusedAsOnAFullDiskUntilAnotherHasGone` and
 `PeerNetworkTest.theOldestOfTooManyUnfinishedHandshakesAreClosedAndCallsGoOn`. Only the script shows the first row. Of the charge that outlives its reply, only `Charge` is tested, and not its use by `CutOffWatch`.

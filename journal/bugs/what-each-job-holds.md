@@ -65,5 +65,4 @@ A third model took the gaps that the second had left, with the same heaps, on an
 - A dropped table keeps its pointer for good. These count toward a full node, which refuses new tables and lives, but toward no tenant's quota.
 - The cleaner holds a whole listing of runs, data files and segments, at about 130 bytes for each object and 300 for each upload or merge. Nearly all of these have over 256 KiB, so a builder of 512 MB would
   need hundreds of gigabytes of them to fill. **That could end it, and was not run.** A partial listing isn't safe as it stands: erasures, and the sparing of a damaged table's objects, rest on a whole one.
-- A builder of 512 MB whose map has grown to half of its heap, which takes larger heaps on all other nodes, has too little left for all its other bounds at once. **That could end it, and was not run.**
 - The bounds of different roles are not added up. A node of 256 MB that is a store node at its limit of objects, and also has half of its heap in records and copies, **could end. That was not run.**

@@ -29,7 +29,10 @@ public final class Crowding {
 
     private Crowding() {}
 
-    /** Keeps this node's mark up to date. Half of its heap is for records and copies. Any thread. */
+    /**
+     * Keeps this node's mark up to date. Half of its heap is for records and copies, or an eighth on a builder, whose
+     * uploads may take the rest. Any thread.
+     */
     public static void watch(Node node, IntSupplier copies, long heapBytes) {
         Tasks.repeat(node.scheduler(), "count tables", CHECK_MILLIS, () -> {
             if (!node.catalog().isFollowing()) {
@@ -37,7 +40,8 @@ public final class Crowding {
             }
             Versioned<Full> mark = node.catalog().read(Full.FAMILY, node.id());
             long records = node.catalog().size() - (mark.value() == null ? 0L : 1L);
-            boolean isFull = RECORD_BYTES * records + (long) COPY_BYTES * copies.getAsInt() > heapBytes / 2;
+            int part = node.members().with(Role.BUILD).contains(node.id()) ? 8 : 2;
+            boolean isFull = RECORD_BYTES * records + (long) COPY_BYTES * copies.getAsInt() > heapBytes / part;
             if (isFull) {
                 node.scheduler().troubles().failed(WORK, "", refusal(node.id(), heapBytes));
             } else {

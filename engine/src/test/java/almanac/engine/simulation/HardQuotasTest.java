@@ -125,6 +125,19 @@ class HardQuotasTest {
     }
 
     @Test
+    void builderIsFullSoonerThanAnotherNodeWithItsHeap() {
+        Scene.small(scene -> {
+            Crowding.watch(scene.cluster.with(Role.SERVE).getFirst().engine.node(), () -> 40_000, 512 << 20);
+            scene.outside.sleep(1000);
+            scene.send(scene.upload(TABLE, "", "id,a", "k,1"));
+
+            Crowding.watch(scene.front.engine.node(), () -> 40_000, 512 << 20);
+            scene.outside.sleep(1000);
+            assertRefused(ErrorCode.TOO_MANY_REQUESTS, () -> scene.send(scene.upload(named(1), "", "id,a", "k,1")));
+        });
+    }
+
+    @Test
     void nodeWhoseHeapIsFullStopsNewTablesAndNothingElse() {
         Scene.small(scene -> {
             scene.send(scene.upload(TABLE, "", "id,a", "k,1"));
