@@ -20,7 +20,7 @@ Models, by reading. Another model tried them on clusters with a builder of 512 M
 | Copies for a full node | Not run. A change of `copies` had the same gap as the balancer | Neither gives it one. The balancer does once there is room | A table can lack a copy meanwhile, or have none if its only holder is lost |
 | Mappings of row files | Not run: it takes hundreds of gigabytes | Past three quarters of `vm.max_map_count`, a file is refused as on a full disk | That quarter |
 | `CutOffWatch` gave back a charge while the work ran on | Not run | The charge lasts until the work ends | None known |
-| The sum of a builder's bounds | **Real.** With 86,000 tables and a full cache, the load of memory-1 ended it in 32 s. With 36,000 it lived, slowly: an upload of 3 MB took 21 s | A builder is full once records and copies take an eighth of its heap, and not half | It takes a quarter as many tables: 44,000 with 512 MB, and a million need 12 GB. One that is past that already still has too little room |
+| The sum of a builder's bounds | **Real.** With 86,000 tables and a full cache, the load of memory-1 ended it in 32 s. With 36,000 it lived, slowly: an upload of 3 MB took 21 s | A builder is full once records and copies take an eighth of its heap, and not half. It then refused more, and with 44,000 lived through that load in one run, as slowly | It takes a quarter as many tables: 44,000 with 512 MB, and a million need 12 GB. One that is past that already still has too little room |
 
 ## Test
 
