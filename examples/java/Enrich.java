@@ -37,13 +37,13 @@ public final class Enrich {
         try (Almanac almanac = Almanac.connect(arguments[0], token)) {
             // This stream would rather wait, as it may at a slow start, than pass events on bare.
             Lookups lookups = almanac.openLookups(LookupOptions.DEFAULT.withDeadline(Duration.ofSeconds(20)));
-            Queue<CompletableFuture<ObjectNode>> window = new ArrayDeque<>();
+            Queue<CompletableFuture<String>> window = new ArrayDeque<>();
             for (String line = in.readLine(); line != null; line = in.readLine()) {
-                window.add(enrich(lookups, JSON.readValue(line, ObjectNode.class)));
+                window.add(enrich(lookups, line));
                 // Events leave in the order in which they came, and a quiet stream isn't held back.
                 boolean quiet = !in.ready();
                 while (window.size() > (quiet ? 0 : WINDOW)) {
-                    out.write(JSON.writeValueAsString(window.remove().join()) + "\n");
+                    out.write(window.remove().join() + "\n");
                 }
                 if (quiet) {
                     out.flush();
@@ -52,19 +52,28 @@ public final class Enrich {
         }
     }
 
+    /** The event's own text is kept, since writing it anew would round its numbers. */
+    private static CompletableFuture<String> enrich(Lookups lookups, String line) {
+        ObjectNode event = JSON.readValue(line, ObjectNode.class);
+        String opened = line.substring(0, line.lastIndexOf('}')) + (event.isEmpty() ? "" : ",");
+        return fieldsFor(lookups, event)
+                .thenApply(added -> opened + JSON.writeValueAsString(added).substring(1));
+    }
+
     /** Never fails: an event that can't be enriched is passed on with the reason. */
-    private static CompletableFuture<ObjectNode> enrich(Lookups lookups, ObjectNode event) {
+    private static CompletableFuture<ObjectNode> fieldsFor(Lookups lookups, ObjectNode event) {
+        ObjectNode added = JSON.createObjectNode();
         TableName hosts;
         try {
             hosts = new TableName(event.path("tenant").asString(""), "hosts");
         } catch (IllegalArgumentException badTenant) {
-            return CompletableFuture.completedFuture(event.put("hosts_error", "invalid_request"));
+            return CompletableFuture.completedFuture(added.put("hosts_error", "invalid_request"));
         }
         // The callback runs on the client's network thread, so it must not block.
         return lookups.getAsync(new Query(hosts, List.of(event.path("host").asString(""))))
                 .handle((rows, failure) -> failure instanceof AlmanacClientException error
-                        ? event.put("hosts_error", error.code())
-                        : event.put("hosts_version", rows.version())
+                        ? added.put("hosts_error", error.code())
+                        : added.put("hosts_version", rows.version())
                                 .putPOJO("host_row", rows.row(0).orElse(null)));
     }
 }

@@ -12,24 +12,35 @@ if (!url || !token) {
 }
 
 const redis = await createClient({ url, password: token }).connect();
+// The client connects again by itself, and later lookups wait for that. Without a listener, the program would end.
+redis.on("error", (error) => console.error(`${url}: ${error.message}`));
 
 // The newest version seen of each table. Sent with every lookup, it keeps answers from going back.
 const versions = new Map();
+
+async function lookUp(table, host) {
+  const minVersion = versions.get(table) ?? 0;
+  try {
+    return await redis.sendCommand(["LOOKUP", table, String(minVersion), host]);
+  } catch (error) {
+    if (minVersion === 0 || !error.message.startsWith("VERSION_EXPIRED")) throw error;
+    // A recovery from a backup has lost that version.
+    if (versions.get(table) === minVersion) versions.delete(table);
+    return lookUp(table, host);
+  }
+}
 
 async function enrich(line) {
   const event = JSON.parse(line);
   const table = `${event.tenant ?? ""}/hosts`;
   const added = {};
   try {
-    const minVersion = String(versions.get(table) ?? 0);
-    const host = String(event.host ?? "");
-    const [version, , columns, values] = await redis.sendCommand(["LOOKUP", table, minVersion, host]);
+    const [version, , columns, values] = await lookUp(table, String(event.host ?? ""));
     versions.set(table, Math.max(version, versions.get(table) ?? 0));
     added.hosts_version = version;
     added.host_row = values && Object.fromEntries(columns.map((column, i) => [column, values[i]]));
   } catch (error) {
-    if (!(error instanceof ErrorReply)) throw error;
-    added.hosts_error = error.message.split(" ")[0].toLowerCase();
+    added.hosts_error = error instanceof ErrorReply ? error.message.split(" ")[0].toLowerCase() : "no_reply";
   }
   // The event's own text is kept, since JSON.parse rounds numbers of 64 bits.
   const comma = Object.keys(event).length > 0 ? "," : "";
