@@ -73,8 +73,16 @@ final class Transport {
 
     /** The reply to a call that succeeded. Any other end is an {@link AlmanacClientException}. */
     Response send(Call call) {
-        Response response = new Exchange(this, call, options).run();
         TableName table = call.table();
+        Response response;
+        try {
+            response = new Exchange(this, call, options).run();
+        } catch (RefusedException refused) {
+            if (table != null) {
+                seen.saw(table, refused.problem().detail("version").asLong(0));
+            }
+            throw refused;
+        }
         if (table != null) {
             seen.sawIn(table, response);
         }

@@ -100,6 +100,15 @@ class RequestsTest {
     }
 
     @Test
+    void readsCarryTheVersionThatAConflictShowed() {
+        answers.add(new Answer(409, "{\"error\":{\"code\":\"conflict\",\"version\":12}}", Map.of()));
+        assertThatThrownBy(() -> table.replace(Csv.of("x"))).isInstanceOf(RefusedException.class);
+
+        table.lookup(List.of("a"));
+        assertThat(last().body()).contains("\"min_version\":12");
+    }
+
+    @Test
     void uploadOptionsBecomeTheQuery() {
         table.replace(
                 Csv.of("x").gzipped(),
