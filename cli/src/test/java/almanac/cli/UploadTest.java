@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -147,6 +148,22 @@ class UploadTest {
             assertThat(result.required("rows").asLong()).isEqualTo(ROWS);
             assertThat(result.required("rebased_edits").asLong()).isEqualTo(1);
             assertThat(almanac.ok("get acme/resumed k5 k6 --column note").out()).isEqualTo("meanwhile\n" + NOTE + "\n");
+        }
+    }
+
+    @Test
+    void twoRunsOfOneCommandShareTheOutcome() throws Exception {
+        almanac.write("twins.csv", FILE);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = "upload acme/twins twins.csv --part-size 1 --parallel 1 --json"
+                    + " --token-file data/admin.token --url " + valve.url();
+            FutureTask<Result> second = new FutureTask<>(() -> almanac.ok(upload));
+            valve.beforePart(5, second);
+
+            JsonNode first = almanac.ok(upload).json();
+
+            assertThat(first.required("rows").asLong()).isEqualTo(ROWS);
+            assertThat(second.get().json()).isEqualTo(first);
         }
     }
 

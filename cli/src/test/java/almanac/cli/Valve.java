@@ -8,6 +8,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -23,6 +25,7 @@ final class Valve implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Set<Integer> parts = ConcurrentHashMap.newKeySet();
     private volatile Runnable beforeEdits = () -> {};
+    private final Map<Integer, Runnable> beforeParts = new ConcurrentHashMap<>();
     private volatile int swallowedPart;
     private volatile boolean used;
     private volatile boolean isCut;
@@ -71,6 +74,11 @@ final class Valve implements AutoCloseable {
         beforeEdits = meanwhile;
     }
 
+    /** Holds the first request for this part back until that has run. Any other passes. */
+    void beforePart(int part, Runnable meanwhile) {
+        beforeParts.put(part, meanwhile);
+    }
+
     /** Passes on the requests that match, and hangs up when their reply comes. */
     void loseRepliesTo(Pattern request) {
         unanswered = request;
@@ -114,7 +122,9 @@ final class Valve implements AutoCloseable {
                 }
                 Matcher part = PART.matcher(text);
                 if (part.find()) {
-                    parts.add(Integer.parseInt(part.group(1)));
+                    int number = Integer.parseInt(part.group(1));
+                    parts.add(number);
+                    Optional.ofNullable(beforeParts.remove(number)).ifPresent(Runnable::run);
                 }
                 if (!cut) {
                     cut = isShut();

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import picocli.CommandLine.Command;
@@ -233,9 +234,9 @@ public final class UploadCommand extends TableCommand {
                     output.remark("Resuming upload " + upload.id() + ", which has "
                             + count(status.parts().size(), "part") + ".");
                 }
-                int parts = sendOrAbort(transfer, upload, Set.copyOf(status.parts()));
+                OptionalInt parts = sendUnlessClosed(transfer, upload, Set.copyOf(status.parts()));
                 ifCutOff = Exit.OUTCOME_UNKNOWN;
-                result = transfer.commit(upload, parts);
+                result = parts.isPresent() ? transfer.commit(upload, parts.getAsInt()) : transfer.await(upload);
             } else {
                 output.remark(
                         "An interrupted run had sent the whole file, as upload " + upload.id() + ". Its outcome:");
@@ -327,13 +328,32 @@ public final class UploadCommand extends TableCommand {
         }
     }
 
+    /** Another run of the same command has the same bookmark. If that one has closed the upload, its outcome is this one's. */
+    private OptionalInt sendUnlessClosed(InParts transfer, Upload upload, Set<Integer> durable)
+            throws IOException, InterruptedException {
+        try {
+            return OptionalInt.of(sendOrAbort(transfer, upload, durable));
+        } catch (Failure failure) {
+            if (!saysClosed(failure)) {
+                throw failure;
+            }
+            return OptionalInt.empty();
+        }
+    }
+
+    private static boolean saysClosed(Failure failure) {
+        return failure.error().path("code").asString("").equals("upload_closed");
+    }
+
     /** A flawed file can never be committed, so its parts need not wait a day for their space to be freed. */
     private int sendOrAbort(InParts transfer, Upload upload, Set<Integer> durable)
             throws IOException, InterruptedException {
         try {
             return transfer.sendParts(upload, part -> !durable.contains(part));
         } catch (Failure flaw) {
-            discard(upload);
+            if (!saysClosed(flaw)) {
+                discard(upload);
+            }
             throw flaw;
         }
     }
