@@ -1,5 +1,6 @@
 package almanac.server.parse;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +13,10 @@ import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser.Dialect;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -94,6 +97,21 @@ class JsonLinesTest {
         }
     }
 
+    /** Overlong forms of "/" and NUL, a pair of surrogates spelled one by one, and a number past the last character. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c0af", "c080", "e080af", "f08080af", "eda0bdedb880", "f4908080"})
+    void bytesThatAreNotUtf8AreRefusedInAValueAndInAName(String hex) {
+        String flaw = new String(HexFormat.of().parseHex(hex), ISO_8859_1);
+        for (String flawed : List.of("{'id':'a" + flaw + "'}\n", "{'id':'a','v" + flaw + "':1}\n")) {
+            for (String before : List.of("{'id':'k','v':1}\r\n", MANY_LINES)) {
+                AlmanacException refusal = Uploads.refusal(() -> parse(before + flawed, null, ISO_8859_1));
+
+                assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_FILE);
+                assertThat(refusal).hasMessageContaining("Line " + (before.lines().count() + 1) + ": ");
+            }
+        }
+    }
+
     @Test
     void fieldThatFirstComesLateMustBeNamed() {
         String file = MANY_LINES + "{'id':'z','late':1}\n";
@@ -140,8 +158,12 @@ class JsonLinesTest {
     }
 
     private Uploads.Parsed parse(String file, String columns) {
+        return parse(file, columns, UTF_8);
+    }
+
+    private Uploads.Parsed parse(String file, String columns, Charset charset) {
         Random random = new Random(file.length());
-        byte[] bytes = file.replace('\'', '"').getBytes(UTF_8);
+        byte[] bytes = file.replace('\'', '"').getBytes(charset);
         return Uploads.parse(
                 parser,
                 Uploads.body(bytes, () -> 1 + random.nextInt(1 + bytes.length / 20)),
