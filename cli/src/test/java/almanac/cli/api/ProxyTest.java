@@ -10,12 +10,23 @@ import almanac.client.ClientOptions;
 import almanac.client.Table;
 import almanac.client.WriteOptions;
 import almanac.reference.KnownBug;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +42,7 @@ class ProxyTest extends ApiContract {
 
     @Test
     void shippedConfigurationPassesAnyKeyAndLargeFiles(@TempDir Path folder) throws Exception {
-        try (Nginx nginx = Nginx.before(http.node(), folder, shipped -> shipped);
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, shipped -> shipped);
                 HttpClient client =
                         HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
             Http proxied = new Http(nginx.url(), http.token(), Map.of());
@@ -58,7 +69,7 @@ class ProxyTest extends ApiContract {
 
     @Test
     void shippedConfigurationRefusesAnExportOverHttp10(@TempDir Path folder) throws Exception {
-        try (Nginx nginx = Nginx.before(http.node(), folder, shipped -> shipped)) {
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, shipped -> shipped)) {
             assertThat(overHttp10(nginx, table + "/export?version=1"))
                     .startsWith("HTTP/1.1 400")
                     .contains("invalid_request", "proxy_http_version");
@@ -66,10 +77,128 @@ class ProxyTest extends ApiContract {
         }
     }
 
-    private String overHttp10(Nginx nginx, String path) throws IOException {
-        try (Socket socket = nginx.trust()
+    @Test
+    void documentedBalancerOffersNoHttp2(@TempDir Path folder) throws Exception {
+        try (Proxy haproxy = Proxy.haproxy(http.node(), folder, documented -> documented)) {
+            HttpResponse<String> export = preferringHttp2(haproxy, table + "/export");
+
+            assertThat(export.version()).isEqualTo(HttpClient.Version.HTTP_1_1);
+            assertThat(export.body()).hasSameSizeAs(PRICES);
+        }
+    }
+
+    @Test
+    void documentedBalancerRefusesOnlyAnExportOverHttp2(@TempDir Path folder) throws Exception {
+        try (Proxy haproxy = Proxy.haproxy(http.node(), folder, site -> site.replace(" alpn http/1.1", ""))) {
+            HttpResponse<String> export = preferringHttp2(haproxy, table + "/export?version=1");
+
+            assertThat(export.statusCode()).isEqualTo(400);
+            assertThat(export.body()).contains("invalid_request", "HTTP/1.1");
+            assertThat(preferringHttp2(haproxy, table + "/rows/export").body()).contains("row_not_found");
+        }
+    }
+
+    private HttpResponse<String> preferringHttp2(Proxy proxy, String path) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(proxy.url().resolve(path))
+                .header("Authorization", "Bearer " + http.token())
+                .build();
+        try (HttpClient client =
+                HttpClient.newBuilder().sslContext(proxy.trust()).build()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    @Test
+    void goAheadComesOnceTheBaseIsRecorded(@TempDir Path folder) throws Exception {
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, shipped -> shipped)) {
+            for (String verb : List.of("/replace", "/merge")) {
+                long base = http.get(table).version();
+                byte[] file = PRICES.getBytes(UTF_8);
+                try (Socket socket = connect(nginx)) {
+                    assertThat(announce(socket, table + verb + "?overwrite_edits=true", "", file))
+                            .startsWith("HTTP/1.1 100");
+                    http.put(table + "/rows/a", "{\"name\":\"mine\"}").ok();
+
+                    assertThat(finish(socket, file)).contains("\"base\":" + base + ",", "\"rebased_edits\":1");
+                }
+            }
+        }
+    }
+
+    @Test
+    void fileIsNotPassedOnIfItsBaseCouldNotBeRecorded(@TempDir Path folder) throws Exception {
+        Queue<String> queries = new ConcurrentLinkedQueue<>();
+        HttpServer busy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            queries.add(String.valueOf(exchange.getRequestURI().getQuery()));
+            exchange.sendResponseHeaders(429, -1);
+            exchange.close();
+        });
+        busy.start();
+        URI node = URI.create("http://127.0.0.1:" + busy.getAddress().getPort());
+        try (Proxy nginx = Proxy.nginx(node, folder, shipped -> shipped);
+                Socket socket = connect(nginx)) {
+            byte[] file = PRICES.getBytes(UTF_8);
+
+            assertThat(announce(socket, table + "/replace", "", file) + finish(socket, file))
+                    .contains("HTTP/1.1 429", "too_many_requests");
+            assertThat(queries).singleElement().asString().startsWith("same_as=");
+        } finally {
+            busy.stop(0);
+        }
+    }
+
+    @Test
+    void uploadThatWaitsForTheGoAheadGetsTheNodesOwnAnswer(@TempDir Path folder) throws Exception {
+        ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+        try (GZIPOutputStream zip = new GZIPOutputStream(zipped)) {
+            zip.write(PRICES.getBytes(UTF_8));
+        }
+        byte[] file = zipped.toByteArray();
+        String headers = "Content-Encoding: gzip\r\nContent-Type: text/csv; charset=windows-1252\r\nContent-MD5: "
+                + Base64.getEncoder()
+                        .encodeToString(MessageDigest.getInstance("MD5").digest(file)) + "\r\n";
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, shipped -> shipped)) {
+            for (List<String> step : List.of(
+                    List.of(table + "/replace", "once", "\"version\":2,"),
+                    List.of(table + "/replace", "once", "\"version\":2,"),
+                    List.of(table + "/replace?base=1", "old", "\"conflict\""),
+                    List.of(table + "/replace?base=9", "high", "\"invalid_base\""),
+                    List.of(table + "/replace?no_such=1", "odd", "\"unknown_option\""),
+                    List.of(tenant + "/tables/none/replace?create=false", "none", "\"table_not_found\""))) {
+                try (Socket socket = connect(nginx)) {
+                    announce(socket, step.get(0), headers + "Idempotency-Key: " + step.get(1) + "\r\n", file);
+
+                    assertThat(finish(socket, file)).contains(step.get(2));
+                }
+            }
+        }
+    }
+
+    /** Returns the head of the first reply. */
+    private String announce(Socket socket, String path, String headers, byte[] file) throws IOException {
+        String request = "POST " + path + " HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer " + http.token()
+                + "\r\nExpect: 100-continue\r\nConnection: close\r\nContent-Length: " + file.length + "\r\n" + headers;
+        socket.getOutputStream().write((request + "\r\n").getBytes(UTF_8));
+        String head = "";
+        while (!head.endsWith("\r\n\r\n")) {
+            head += (char) socket.getInputStream().readNBytes(1)[0];
+        }
+        return head;
+    }
+
+    private static String finish(Socket socket, byte[] file) throws IOException {
+        socket.getOutputStream().write(file);
+        return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+
+    private static Socket connect(Proxy nginx) throws IOException {
+        return nginx.trust()
                 .getSocketFactory()
-                .createSocket(nginx.url().getHost(), nginx.url().getPort())) {
+                .createSocket(nginx.url().getHost(), nginx.url().getPort());
+    }
+
+    private String overHttp10(Proxy nginx, String path) throws IOException {
+        try (Socket socket = connect(nginx)) {
             String request = "GET " + path + " HTTP/1.0\r\nAuthorization: Bearer " + http.token() + "\r\n\r\n";
             socket.getOutputStream().write(request.getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
@@ -78,7 +207,7 @@ class ProxyTest extends ApiContract {
 
     @Test
     void clientsKeysStayKeysBehindAProxyThatNormalisesPaths(@TempDir Path folder) throws Exception {
-        try (Nginx nginx = Nginx.before(http.node(), folder, site -> site.replace("//almanac;", "//almanac/;"));
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, site -> site.replace("//almanac;", "//almanac/;"));
                 HttpClient client =
                         HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
             Http proxied = new Http(nginx.url(), http.token(), Map.of());
@@ -105,7 +234,7 @@ class ProxyTest extends ApiContract {
     @Test
     @KnownBug("guards-known32")
     void deletionOfARowByItsPathDropsNoTableBehindAProxyThatNormalisesPaths(@TempDir Path folder) throws Exception {
-        try (Nginx nginx = Nginx.before(http.node(), folder, site -> site.replace("//almanac;", "//almanac/;"));
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, site -> site.replace("//almanac;", "//almanac/;"));
                 HttpClient client =
                         HttpClient.newBuilder().sslContext(nginx.trust()).build()) {
             new Http(nginx.url(), http.token(), Map.of()).send(client, "DELETE", table + CLIMBING, noBody());

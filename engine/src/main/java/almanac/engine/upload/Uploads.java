@@ -40,6 +40,9 @@ public final class Uploads {
     /** A refusal waits this long for the rest of the file, so that it can tell a retry from another request. */
     private static final long DIGEST_MILLIS = 2000;
 
+    /** Offered only to have the base recorded. A refusal of that holds for whichever file follows under the key. */
+    private static final String NO_FILE = "0".repeat(64);
+
     private record Replace(String kind, UploadOptions options) {}
 
     private record Restore(long version, long undo, UploadOptions options) {}
@@ -95,7 +98,9 @@ public final class Uploads {
             TableName table, Caller caller, UploadOptions options, String digest, Encoding encoding) {
         Upload draft = draft(table, caller, options, encoding);
         Outcome.Ended end = attempt(draft, () -> null, workflow -> {
-            workflow.setDigest(digest);
+            if (!digest.equals(NO_FILE)) {
+                workflow.setDigest(digest);
+            }
             workflow.upload().checkOpening(node.table(table), history);
             log.checkRoom(table);
             return workflow.stageAndCommit(workflow.repeat(digest, encoding), List.of());

@@ -107,7 +107,8 @@ class JsonLinesTest {
                 AlmanacException refusal = Uploads.refusal(() -> parse(before + flawed, null, ISO_8859_1));
 
                 assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_FILE);
-                assertThat(refusal).hasMessageContaining("Line " + (before.lines().count() + 1) + ": ");
+                assertThat(refusal)
+                        .hasMessageContaining("Line " + (before.lines().count() + 1) + ": ");
             }
         }
     }
