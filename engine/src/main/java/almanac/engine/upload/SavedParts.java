@@ -22,7 +22,7 @@ import almanac.format.Schema;
 import almanac.format.Table;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.stream.Stream;
 
 /** Gathers the parts of an upload whose commit was accepted, all in the columns that part 1 gives the table. */
@@ -34,7 +34,7 @@ final class SavedParts {
     private final UploadWorkflow workflow;
     private final Upload upload;
     private final Table table;
-    private final Map<Integer, Versioned<Part>> records;
+    private final NavigableMap<Integer, Versioned<Part>> records;
 
     SavedParts(Node node, RowParser parser, UploadWorkflow workflow) {
         this.node = node;
@@ -46,13 +46,20 @@ final class SavedParts {
     }
 
     Replacement build() {
+        // A part may have been saved between the commit's look at the parts and its swap. None is saved after that.
+        int named = upload.progress().parts();
+        if (!records.isEmpty() && records.lastKey() > named) {
+            throw ErrorCode.INVALID_REQUEST.because("Part " + records.lastKey()
+                    + " was saved while the commit was on its way, which names only " + named
+                    + ". Nothing was written. Start a new upload, and commit it once all its parts are answered.");
+        }
         workflow.checkSaved(records.values().stream()
                 .flatMap(part -> Stream.ofNullable(part.get().parsed()))
                 .flatMap(parsed -> Stream.concat(Stream.of(parsed.schemaFile()), parsed.received().files().stream()))
                 .toList());
         Schema schema = upload.schemaFor(table, columnsOf(1));
         long print = Cbor.fingerprint(schema);
-        Received[] parts = new Received[upload.progress().parts()];
+        Received[] parts = new Received[named];
         Tasks.forEach(
                 node.scheduler(),
                 parts.length,

@@ -2,6 +2,7 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
@@ -142,6 +143,29 @@ class LateRetriesTest {
             limitTables(scene, "second", 50);
             assertThat(limitTables(scene, "first", 5)).isEqualTo(50);
             assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> limitTables(scene, "first", 6));
+        });
+    }
+
+    /** Without a key a part is saved without the committer, so it can pass a commit that is on its way there. */
+    @Test
+    void partThatOvertakesACommitOfFewerIsNotLeftOut() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            long id = open(scene, scene.upload(TABLE, "", "id,a", "k,1"));
+            part(scene, "first", id, "k,1");
+            Network.Hold hold = scene.network.holdRequests(Scene.starting("Write"));
+            CompletableFuture<UploadResult> commit =
+                    scene.front.serve(engine -> engine.builder().parts().commitAndWait(TABLE, key("commit"), id, 1));
+            scene.cluster.within(1000, "the commit is on its way", () -> hold.count() > 0);
+            Body late = Body.of("id,a\nj,2\n".getBytes(UTF_8));
+            scene.call(engine ->
+                    engine.builder().parts().putPart(TABLE, new Caller("", "none", false), id, 3, late, Encoding.PLAIN));
+
+            hold.release();
+
+            assertRefused(ErrorCode.INVALID_REQUEST, () -> scene.outside.await(commit));
+            assertRefused(ErrorCode.INVALID_REQUEST, () -> commit(scene, "commit", id));
+            assertRefused(ErrorCode.TABLE_NOT_FOUND, scene::rows);
         });
     }
 
