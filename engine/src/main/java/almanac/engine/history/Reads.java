@@ -1,5 +1,6 @@
 package almanac.engine.history;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Page;
@@ -191,7 +192,7 @@ public final class Reads {
         Table table = history.existing(name);
         charge.awaitInTurn(keys.size()
                 * (PageCost.ROW_BYTES + (long) Long.BYTES * table.schema().cellCount()));
-        return History.unlessExpired(node, name, () -> new HeldEdits(node, name, table, false, charge).marks(keys));
+        return asAskedFor(null, () -> History.unlessExpired(node, name, () -> new HeldEdits(node, name, table, false, charge).marks(keys)));
     }
 
     /** For each key the row that a lookup at that version would find, or null. */
@@ -203,12 +204,23 @@ public final class Reads {
     /** @param version null for the latest */
     private <T> T atVersion(TableName name, @Nullable Long version, Function<Table, T> read) {
         Table latest = version == null ? history.existing(name) : history.latest(name);
-        return history.reading(name, version == null ? latest.version() : version, table -> {
+        return asAskedFor(version, () -> history.reading(name, version == null ? latest.version() : version, table -> {
             if (!table.exists()) {
                 throw name.notFound();
             }
             return read.apply(table);
-        });
+        }));
+    }
+
+    /** A write and a purge can end a version during a read of it. Whoever named no version can just ask again. */
+    private static <T> T asAskedFor(@Nullable Long version, Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (AlmanacException e) {
+            throw version == null && e.code() == ErrorCode.VERSION_EXPIRED
+                    ? ErrorCode.UNAVAILABLE.because("The table moved on while its latest version was read. Try again.")
+                    : e;
+        }
     }
 
     /** Writes all rows of a version, or of the latest. An exception after {@code begin} means that they are incomplete. */
@@ -218,13 +230,15 @@ public final class Reads {
         long wanted = version == null ? latest.version() : version;
         // Before the pin, which is a write to the log.
         Export export = new Export(node, wanted == latest.version() ? latest : history.at(name, wanted), charge);
-        try (History.Pinned pinned = history.pin(name, wanted)) {
-            history.unlessExpired(name, wanted, () -> {
-                try (TableScan scan = TableScan.of(node, local, pinned.table())) {
-                    export.write(scan, output);
-                }
-                return true;
-            });
-        }
+        asAskedFor(version, () -> {
+            try (History.Pinned pinned = history.pin(name, wanted)) {
+                return history.unlessExpired(name, wanted, () -> {
+                    try (TableScan scan = TableScan.of(node, local, pinned.table())) {
+                        export.write(scan, output);
+                    }
+                    return true;
+                });
+            }
+        });
     }
 }

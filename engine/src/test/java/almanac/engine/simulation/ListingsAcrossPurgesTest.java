@@ -22,6 +22,7 @@ import almanac.format.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +57,25 @@ class ListingsAcrossPurgesTest {
             awaitErased(scene, () -> {});
 
             assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(scene.rows());
+        });
+    }
+
+    @Test
+    void exportOfTheLatestIsNotToldThatItHasExpired() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,1", "gone,1");
+            Network.Hold pin = scene.network.holdRequests(Scene.starting("swap claim/"));
+            CompletableFuture<Export> export = scene.export(null, 0);
+            scene.cluster.within(1000, "the pin is on its way", () -> pin.count() > 0);
+            pin.stop();
+            scene.delete("gone");
+            purge(scene, "purge");
+
+            pin.release();
+
+            Scene.assertRefused(ErrorCode.UNAVAILABLE, () -> scene.outside.await(export));
+            assertThat(scene.rows()).containsExactly("k,1");
         });
     }
 
