@@ -35,25 +35,9 @@ public sealed interface Outcome {
     @JsonTypeName("Refused")
     record Refused(Problem problem) implements Outcome {}
 
-    /**
-     * An upload was opened. If it came in one request, this binds only its base, and its end takes this one's place.
-     *
-     * @param refusal its end, if that was {@linkplain Upload#isFaultOfFile the file's fault} and so left the key free
-     */
+    /** An upload was opened. If it came in one request, this binds only its base, and its end takes this one's place. */
     @JsonTypeName("Opened")
-    record Opened(
-            long upload,
-            long base,
-            boolean resumable,
-            @Nullable Ended refusal) implements Outcome {
-        public Opened(long upload, long base, boolean resumable) {
-            this(upload, base, resumable, null);
-        }
-
-        Opened refused(Ended end) {
-            return new Opened(upload, base, resumable, end);
-        }
-    }
+    record Opened(long upload, long base, boolean resumable) implements Outcome {}
 
     /**
      * @param attempt tells it from a twin under the same key

@@ -15,7 +15,6 @@ import almanac.format.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +85,6 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
             case Outcome.PartRefused part ->
                 new Outcome.PartRefused(part.problem().withoutTexts(), part.read());
             case Outcome.Ended ended -> ended.withoutRows();
-            case Outcome.Opened opened
-            when opened.refusal() != null -> opened.refused(opened.refusal().withoutRows());
             default -> null;
         };
         return bare == null ? stored : was.with(bare).encode(revision);
@@ -100,25 +97,6 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
     /** Whether the key has its outcome for good. */
     boolean isFinal() {
         return !(outcome instanceof Outcome.Opened opened) || opened.resumable();
-    }
-
-    /**
-     * What an upload in one request gets in place of a new decision, or null. A file that was refused is judged anew only
-     * while nothing but a mended file can end otherwise.
-     *
-     * @param hasMovedOn whether the table may answer the same file otherwise than it did at a base
-     */
-    @Nullable
-    Outcome replayForUpload(Request request, LongPredicate hasMovedOn) {
-        if (isFinal()) {
-            return replayFor(request);
-        }
-        return outcome instanceof Outcome.Opened opened
-                        && opened.refusal() != null
-                        && isOf(request)
-                        && hasMovedOn.test(opened.base())
-                ? opened.refusal()
-                : null;
     }
 
     private boolean isOf(Request request) {

@@ -66,9 +66,8 @@ final class UploadOperations {
         Key ownKey = Remembered.keyOfUpload(draft.hash(), asked.id());
         draft.readOutcomes(List.of(key, ownKey));
         Remembered earlier = draft.outcome(key);
-        Outcome replay = earlier == null ? null : earlier.replayForUpload(request, base -> hasMovedOn(asked, base));
-        if (replay != null) {
-            return replay;
+        if (earlier != null && earlier.isFinal()) {
+            return earlier.replayFor(request);
         }
         Remembered own = draft.outcome(ownKey);
         if (own != null) {
@@ -117,19 +116,6 @@ final class UploadOperations {
         return end(close.upload(), List.of(close.guard()), close::end);
     }
 
-    /** Whether the table has got another key or other columns since that base, or would no longer let the upload begin. */
-    private boolean hasMovedOn(Upload upload, long base) {
-        try {
-            upload.from(base, placement.settings(), node.settings()).checkOpening(table, history);
-        } catch (AlmanacException e) {
-            if (!e.code().isRefusal()) {
-                throw e;
-            }
-            return true;
-        }
-        return table.base().version() > base;
-    }
-
     /** Null if the builder has more to do: to build the file again, to rebase many edits, or to refuse the upload. */
     private Outcome.@Nullable Ended commitAtOnce(Upload upload, SmallFile file) {
         Rebased rebased;
@@ -167,8 +153,7 @@ final class UploadOperations {
         draft.readOutcomes(List.of(ownKey, key));
         Remembered own = draft.outcome(ownKey);
         Remembered bound = upload.bindsKey() ? draft.outcome(key) : null;
-        Outcome replay =
-                bound == null ? null : bound.replayForUpload(upload.request(), base -> hasMovedOn(upload, base));
+        Outcome replay = bound != null && bound.isFinal() ? bound.replayFor(upload.request()) : null;
         if (own != null && own.outcome() instanceof Outcome.Ended ended) {
             return replay != null ? replay : ended;
         }
@@ -186,14 +171,8 @@ final class UploadOperations {
 
     private Outcome.Ended remember(Upload upload, Outcome.Ended ended) {
         draft.remember(Remembered.keyOfUpload(draft.hash(), upload.id()), new Remembered(ended));
-        Key key = draft.keyOf(upload.request());
         if (upload.bindsKey() && Upload.bindsKey(ended)) {
-            draft.remember(key, new Remembered(upload.request(), ended));
-        } else if (upload.bindsKey() && Upload.isFaultOfFile(ended.problem())) {
-            Remembered bound = draft.outcome(key);
-            if (bound != null && bound.outcome() instanceof Outcome.Opened opened) {
-                draft.remember(key, new Remembered(upload.request(), opened.refused(ended)));
-            }
+            draft.remember(draft.keyOf(upload.request()), new Remembered(upload.request(), ended));
         }
         return ended;
     }

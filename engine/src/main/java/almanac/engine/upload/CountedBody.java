@@ -28,9 +28,13 @@ final class CountedBody implements Body {
 
     @Override
     public CompletableFuture<byte[]> next() {
+        return read(/* isForParser= */ true);
+    }
+
+    private CompletableFuture<byte[]> read(boolean isForParser) {
         CompletableFuture<byte[]> read = new CompletableFuture<>();
         synchronized (this) {
-            if (isTaken) {
+            if (isTaken && isForParser) {
                 return CompletableFuture.failedFuture(new CancellationException());
             }
             lastRead = read;
@@ -54,6 +58,23 @@ final class CountedBody implements Body {
 
     synchronized BytesRead soFar() {
         return new BytesRead(length, crc.getValue(), rest);
+    }
+
+    /**
+     * Reads on until that time, once the parser has given up. Throws if the body breaks, since what the parser met may then be
+     * damage from the way.
+     */
+    void skipRestUntil(long endMillis) {
+        for (CompletableFuture<byte[]> read = null; scheduler.monotonicMillis() < endMillis; ) {
+            read = read == null ? takeFromParser() : read(/* isForParser= */ false);
+            if (!scheduler.awaitDone(read, Math.max(0, endMillis - scheduler.monotonicMillis()))) {
+                return;
+            }
+            scheduler.await(read);
+            if (soFar().rest() != Rest.UNREAD) {
+                return;
+            }
+        }
     }
 
     /**

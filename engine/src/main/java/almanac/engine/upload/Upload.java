@@ -119,10 +119,11 @@ public record Upload(
     }
 
     /**
-     * Whether an end holds for the idempotency key. One that is the file's fault, or nobody's, leaves the key free. But what is too
-     * large may rest on the builder's heap or on the table's edits, so that the same file could pass later.
+     * Whether an end holds for the idempotency key. One that is nobody's fault leaves the key free, and so does a body that
+     * broke on its way, unless it was too large by then.
      */
     public static boolean bindsKey(Outcome.Ended end) {
+        boolean isBroken = end.read() != null && end.read().rest() == Outcome.BytesRead.Rest.BROKEN;
         Problem problem = end.problem();
         return problem == null
                 || switch (problem.code()) {
@@ -134,12 +135,12 @@ public record Upload(
                             INVALID_BASE,
                             VERSION_EXPIRED,
                             VERSION_NOT_FOUND -> true;
-                    default -> problem.details().containsKey(RuleOptions.RENAME);
+                    default -> problem.details().containsKey(RuleOptions.RENAME) || (isFaultOfFile(problem) && !isBroken);
                 };
     }
 
     /** Whether a refusal blames the file. The same file might pass under another key column, or other columns. */
-    public static boolean isFaultOfFile(@Nullable Problem problem) {
+    static boolean isFaultOfFile(@Nullable Problem problem) {
         return problem != null
                 && switch (problem.code()) {
                     case INVALID_CSV,

@@ -13,8 +13,11 @@ import almanac.engine.port.Encoding;
 import almanac.engine.upload.UploadOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refused file gets its refusal again under its key, whatever has become of the table. Another file never does. */
@@ -76,16 +79,35 @@ class RefusedFilesTest {
         });
     }
 
+    /** What came before the break may be damaged too. */
+    @ParameterizedTest
+    @CsvSource({"false,INVALID_CSV", "true,INVALID_CSV", "true,DIGEST_MISMATCH", "true,REQUEST_TIMEOUT"})
+    void bodyThatBrokeOffBindsOnlyItsBase(boolean isGarbled, ErrorCode fault) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,first");
+            String start = isGarbled ? RAGGED + "more,1\n".repeat(100) : "";
+            Supplier<CompletableFuture<byte[]>> end = () -> scene.outside
+                    .timer(500)
+                    .thenCompose(_ -> CompletableFuture.failedFuture(fault.because("The body stops.")));
+            assertRefused(fault, () -> replace(scene, "on_conflict=refuse", ending(start, end)));
+            scene.put("k", "a=edited");
+
+            assertRefused(ErrorCode.CONFLICT, () -> replace(scene, "on_conflict=refuse", body(MENDED)));
+        });
+    }
+
     @Test
-    void wholeFileIsNotBlamedForABodyThatBrokeOff() {
+    void bodyThatBrokeOffCanBeSentAgain() {
         Scene.small(scene -> {
             scene.auditor.stop();
             Body broken = () -> CompletableFuture.failedFuture(ErrorCode.INVALID_CSV.because("The zstd data stops."));
             assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", broken));
-            scene.replace("", "id,a", "k,other");
-
             assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", broken));
-            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body(MENDED)));
+
+            replace(scene, "", body(MENDED));
+
+            assertThat(scene.rows()).containsExactly("k,1");
         });
     }
 
@@ -100,15 +122,27 @@ class RefusedFilesTest {
         });
     }
 
-    @Test
-    void mendedFileIsCommittedWhileTheTableIsAsItWas() {
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID_CSV", "DUPLICATE_KEY", "EMPTY_UPLOAD"})
+    void noOtherRequestTakesTheKeyOfARefusedFile(ErrorCode fault) {
         Scene.small(scene -> {
             scene.auditor.stop();
-            assertRefused(ErrorCode.INVALID_CSV, () -> replace(scene, "", body(RAGGED)));
+            scene.replace("", "id,a", "k,first");
+            String file = switch (fault) {
+                case INVALID_CSV -> RAGGED;
+                case DUPLICATE_KEY -> "id,a\nk,1\nk,2\n";
+                default -> "id,a\n";
+            };
+            assertRefused(fault, () -> replace(scene, "", body(file)));
 
-            replace(scene, "", body(MENDED));
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "", body(MENDED)));
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, "key=a", body(file)));
+            assertRefused(
+                    ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                    () -> scene.call(engine -> engine.tables().drop(TABLE, new Caller("", "nightly"))));
 
-            assertThat(scene.rows()).containsExactly("k,1");
+            assertRefused(fault, () -> replace(scene, "", body(file)));
+            assertThat(scene.rows()).containsExactly("k,first");
         });
     }
 
@@ -174,9 +208,12 @@ class RefusedFilesTest {
     }
 
     private static Body stalling(String start) {
+        return ending(start, CompletableFuture::new);
+    }
+
+    private static Body ending(String start, Supplier<CompletableFuture<byte[]>> end) {
         Body body = body(start);
         return () -> body.next()
-                .thenCompose(piece ->
-                        piece.length == 0 ? new CompletableFuture<>() : CompletableFuture.completedFuture(piece));
+                .thenCompose(piece -> piece.length == 0 ? end.get() : CompletableFuture.completedFuture(piece));
     }
 }

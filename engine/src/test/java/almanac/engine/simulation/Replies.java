@@ -6,18 +6,12 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.upload.UploadResult;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks what writers are told: a version must be their own, and a refusal must have been true at some moment. */
 final class Replies {
-    /** These leave the key free, so that the client can send a mended file. */
-    private static final Set<ErrorCode> FAULTS_OF_THE_FILE = EnumSet.of(
-            ErrorCode.INVALID_CSV, ErrorCode.DUPLICATE_KEY, ErrorCode.EMPTY_UPLOAD, ErrorCode.ROW_COUNT_MISMATCH);
-
     /** An upload that so many builders have failed to finish is given up. */
     private static final int MAX_ATTEMPTS = 4;
 
@@ -67,7 +61,7 @@ final class Replies {
     /** A refusal that is the outcome of the request's key. */
     void refused(Ask ask, ErrorCode code) {
         checkJustified(ask, code);
-        if (code != ErrorCode.IDEMPOTENCY_KEY_REUSED && !FAULTS_OF_THE_FILE.contains(code) && !ask.isDryRun()) {
+        if (code != ErrorCode.IDEMPOTENCY_KEY_REUSED && !ask.isDryRun()) {
             auditor.settle(ask, code.code());
         } else if (auditor.isRemembered(ask.binding)) {
             assertThat(ask.commits).as("%s was refused, but has versions", ask).isEmpty();
