@@ -192,7 +192,10 @@ public final class Reads {
         Table table = history.existing(name);
         charge.awaitInTurn(keys.size()
                 * (PageCost.ROW_BYTES + (long) Long.BYTES * table.schema().cellCount()));
-        return asAskedFor(null, () -> History.unlessExpired(node, name, () -> new HeldEdits(node, name, table, false, charge).marks(keys)));
+        return asAskedFor(
+                null,
+                () -> History.unlessExpired(
+                        node, name, () -> new HeldEdits(node, name, table, false, charge).marks(keys)));
     }
 
     /** For each key the row that a lookup at that version would find, or null. */
@@ -204,12 +207,14 @@ public final class Reads {
     /** @param version null for the latest */
     private <T> T atVersion(TableName name, @Nullable Long version, Function<Table, T> read) {
         Table latest = version == null ? history.existing(name) : history.latest(name);
-        return asAskedFor(version, () -> history.reading(name, version == null ? latest.version() : version, table -> {
-            if (!table.exists()) {
-                throw name.notFound();
-            }
-            return read.apply(table);
-        }));
+        return asAskedFor(
+                version,
+                () -> history.reading(name, version == null ? latest.version() : version, table -> {
+                    if (!table.exists()) {
+                        throw name.notFound();
+                    }
+                    return read.apply(table);
+                }));
     }
 
     /** A write and a purge can end a version during a read of it. Whoever named no version can just ask again. */

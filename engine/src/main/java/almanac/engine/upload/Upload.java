@@ -135,7 +135,8 @@ public record Upload(
                             INVALID_BASE,
                             VERSION_EXPIRED,
                             VERSION_NOT_FOUND -> true;
-                    default -> problem.details().containsKey(RuleOptions.RENAME) || (isFaultOfFile(problem) && !isBroken);
+                    default ->
+                        problem.details().containsKey(RuleOptions.RENAME) || (isFaultOfFile(problem) && !isBroken);
                 };
     }
 

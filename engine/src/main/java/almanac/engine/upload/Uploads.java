@@ -75,8 +75,7 @@ public final class Uploads {
                     return buildAndCommit(workflow, intake);
                 } catch (AlmanacException e) {
                     if (e.code().isRefusal()) {
-                        intake.digestWithin(DIGEST_MILLIS).ifPresent(workflow::setDigest);
-                        workflow.setBytesRead(counted.soFar());
+                        identify(e.problem(), workflow, intake, counted);
                     }
                     throw e;
                 }
@@ -158,6 +157,21 @@ public final class Uploads {
         }
         long before = result.created() ? 0 : result.version() - 1;
         return new Restore(before, upload, UploadOptions.ofRestore(result.version(), false));
+    }
+
+    /** Notes which file a refusal is of. If its body turns out to be broken, throws that instead. */
+    private void identify(Problem refusal, UploadWorkflow workflow, Intake intake, CountedBody body) {
+        long endMillis = node.scheduler().monotonicMillis() + DIGEST_MILLIS;
+        try {
+            String digest = intake.digestWithin(DIGEST_MILLIS).orElse(null);
+            if (digest != null) {
+                workflow.setDigest(digest);
+            } else if (Upload.isFaultOfFile(refusal)) {
+                body.skipRestUntil(endMillis);
+            }
+        } finally {
+            workflow.setBytesRead(body.soFar());
+        }
     }
 
     /** A file that can't be parsed has no digest, and may well be the one that was refused for the table's state. */

@@ -158,8 +158,9 @@ class LateRetriesTest {
                     scene.front.serve(engine -> engine.builder().parts().commitAndWait(TABLE, key("commit"), id, 1));
             scene.cluster.within(1000, "the commit is on its way", () -> hold.count() > 0);
             Body late = Body.of("id,a\nj,2\n".getBytes(UTF_8));
-            scene.call(engine ->
-                    engine.builder().parts().putPart(TABLE, new Caller("", "none", false), id, 3, late, Encoding.PLAIN));
+            scene.call(engine -> engine.builder()
+                    .parts()
+                    .putPart(TABLE, new Caller("", "none", false), id, 3, late, Encoding.PLAIN));
 
             hold.release();
 
