@@ -224,6 +224,33 @@ class BackupTest {
         Installation.Result verified = almanac.ok("backup saved --verify");
         assertThat(verified.out()).contains("intact: 1 table");
         assertThat(verified.err()).contains("acme/lost");
+
+        admin.table("acme/lost").drop();
+        almanac.ok("backup saved --dir damaged --keep 2");
+        assertThat(List.of(earlier, fileOf(result.json()))).allMatch(Files::exists);
+        almanac.ok("backup saved --dir damaged --keep 2");
+        assertThat(List.of(earlier, fileOf(result.json()))).noneMatch(Files::exists);
+    }
+
+    @Test
+    void markOfAnUnfinishedRecoveryExposesNoClusterThatHasRun() throws Exception {
+        LocalCluster cluster = started("prod", "");
+        almanac.ok("backup saved --dir prod");
+        Path folder = cluster.config().folder();
+        String token = cluster.config().adminToken();
+        Files.createFile(folder.resolve("recovery.unfinished"));
+
+        String beside =
+                almanac.run("recover saved --dir prod").expect(Exit.FAILED).err();
+        assertThat(cluster.isDown()).isFalse();
+        cluster.down();
+        // On separate machines, only the store can tell.
+        Files.move(folder.resolve("node-1/pointer"), almanac.home().resolve("elsewhere"));
+        String apart =
+                almanac.run("recover saved --dir prod").expect(Exit.FAILED).err();
+
+        assertThat(List.of(beside, apart)).allMatch(said -> said.contains("left as it is"));
+        assertThat(cluster.config().adminToken()).isEqualTo(token);
     }
 
     @Test

@@ -6,19 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Ports;
+import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
 import almanac.client.Token;
+import almanac.engine.catalog.Hold;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Secrets;
 import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +86,85 @@ class RotationTest {
         } finally {
             cluster.retire();
         }
+    }
+
+    @Test
+    void rotationAfterAnInterruptedOneLeavesNoKnownSecretInForce(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        LocalCluster cluster = oneNode(almanac);
+        ClusterConfig config = cluster.config();
+        NodeConfig node = config.nodes().getFirst();
+        config.adminTokenFile().offerNew();
+        config.adminTokenFile().useNew();
+        config.secretFile().offerNew();
+        Secrets known = Secrets.of(config);
+        try {
+            cluster.up();
+
+            almanac.ok("cluster rotate admin-token --dir prod");
+            almanac.ok("cluster rotate secret --dir prod");
+
+            assertThat(known.adminTokens())
+                    .hasSize(2)
+                    .allSatisfy(token -> assertThatThrownBy(Almanac.connect(List.of(node.url()), token)::status)
+                            .hasMessageContaining("unknown or revoked"));
+            assertThat(known.betweenNodes()).hasSize(2).allMatch(secret -> statusOfCall(node, secret) == 401);
+            almanac.ok("status --dir prod");
+        } finally {
+            cluster.retire();
+        }
+    }
+
+    @Test
+    void operatorsCommandOutlivesARotationOfTheSecret(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        LocalCluster cluster = oneNode(almanac);
+        ClusterConfig config = cluster.config();
+        try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
+            cluster.up();
+            map.set(Hold.FAMILY, "backup", new Hold(0));
+
+            almanac.ok("cluster rotate secret --dir prod");
+            map.set(Hold.FAMILY, "backup", null);
+            // As it is for a moment while it is copied over.
+            Files.writeString(config.secretFile().path(), "");
+
+            assertThat(map.read().of(Hold.FAMILY)).isEmpty();
+        } finally {
+            cluster.retire();
+        }
+    }
+
+    @Test
+    void switchOfTlsIsRefusedAtOnceUntilAllNodesHaveStopped(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        LocalCluster cluster = oneNode(almanac);
+        Path folder = cluster.config().folder();
+        try {
+            cluster.up();
+            for (String tls : List.of("true", "false")) {
+                new ClusterConfig(folder, cluster.config().nodes(), Map.of("tls", tls)).write();
+
+                assertThat(almanac.run("cluster restart --changed --dir prod")
+                                .expect(Exit.FAILED)
+                                .err())
+                        .contains("node-1", "switch TLS together");
+
+                almanac.ok("down --dir prod");
+                almanac.ok("up --dir prod");
+                assertThat(almanac.ok("cluster restart --changed --dir prod").out())
+                        .contains("Restarted 0");
+            }
+        } finally {
+            cluster.retire();
+        }
+    }
+
+    private static LocalCluster oneNode(Installation almanac) throws Exception {
+        almanac.ok("cluster init --dir prod --port %d 127.0.0.1=pointer,store,commit,build,serve"
+                .formatted(Ports.findFree()));
+        almanac.ok("cluster format --cluster prod/cluster.json --id node-1");
+        return LocalCluster.open(almanac.home().resolve("prod"));
     }
 
     /** Returns once the node has accepted the token, and asks for the body. */

@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * Replaces a secret in a running cluster. All nodes accept the new one before any uses it, and all use it before any refuses
- * the old one. Run again, it finishes a rotation that was interrupted.
+ * the old one. It first finishes a rotation that was interrupted, and then makes its own, since that one's secret may have
+ * leaked meanwhile.
  */
 final class Rotation {
     private final ClusterConfig cluster;
@@ -26,9 +27,19 @@ final class Rotation {
 
     /** {@code restart} is for the nodes that use the new secret only from their next start. */
     void run(SecretFile file, Restart restart) throws IOException, InterruptedException {
+        if (file.isRotating()) {
+            log.accept("Finishing an interrupted rotation first.");
+            finish(file, restart);
+        }
         file.offerNew();
-        distribute(file.rotationPath());
-        file.useNew();
+        finish(file, restart);
+    }
+
+    private void finish(SecretFile file, Restart restart) throws IOException, InterruptedException {
+        if (!file.usesNew()) {
+            distribute(file.rotationPath());
+            file.useNew();
+        }
         restart.run(distribute(file.path()));
         file.retireOld();
         distribute(file.rotationPath());

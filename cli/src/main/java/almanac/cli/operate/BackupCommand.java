@@ -42,7 +42,8 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--keep",
             paramLabel = "N",
-            description = "Afterwards, delete all but this cluster's newest N backups there. Other clusters' stay.")
+            description =
+                    "Afterwards, delete all but this cluster's newest N backups there, and its newest N that lack no damaged table. Other clusters' stay.")
     @Nullable
     Integer keep;
 

@@ -1,6 +1,8 @@
 package almanac.cli.operate;
 
+import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Membership;
+import almanac.cli.cluster.TlsSwitch;
 import almanac.cli.terminal.ClusterFolder;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
@@ -36,7 +38,9 @@ final class MembershipCommands {
 
         @Override
         public Integer call() throws IOException, InterruptedException {
-            try (Membership membership = new Membership(folder.running(), Change::tell, force)) {
+            LocalCluster cluster = folder.running();
+            TlsSwitch.requireNone(cluster.config());
+            try (Membership membership = new Membership(cluster, Change::tell, force)) {
                 apply(membership);
             }
             return Exit.OK.code();
@@ -138,7 +142,7 @@ final class MembershipCommands {
             name = "rotate",
             description = {
                 "Replace the admin token or the cluster's secret while the cluster runs.",
-                "Every node must be running. The secret takes a restart of the pointer nodes, one at a time. Run it again to finish a rotation that was interrupted. "
+                "Every node must be running. The secret takes a restart of the pointer nodes, one at a time. It first finishes a rotation that was interrupted. "
                         + GUIDED
             },
             footer = {"  almanac cluster rotate admin-token", "  almanac cluster rotate secret --dir prod"})

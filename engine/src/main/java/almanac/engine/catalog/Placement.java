@@ -30,7 +30,10 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
         return new Placement(copies, overwriteEdits, policy, nodes);
     }
 
-    /** With as many holders as it wants and can get, spread over zones, and draining nodes last. All that it has stay, even too many: only the balancer knows which can be spared. */
+    /**
+     * With as many holders as it wants and can get, spread over zones. A draining node is added only if no other holder is
+     * alive. All that it has stay, even too many: only the balancer knows which can be spared.
+     */
     public Placement on(Members members, Catalog catalog, TableName table) {
         Set<String> nodes = new LinkedHashSet<>(holders);
         nodes.retainAll(members.with(Role.SERVE));
@@ -40,6 +43,10 @@ public record Placement(int copies, boolean overwriteEdits, EditPolicy policy, L
         inOrder.sort(Comparator.comparingInt(node -> holders.contains(node)
                 ? 0
                 : Draining.includes(catalog, node) ? 4 : !members.isLive(node) ? 3 : members.isLeaving(node) ? 2 : 1));
-        return heldBy(inOrder.stream().limit(wanted).toList());
+        List<String> chosen = inOrder.stream().limit(wanted).toList();
+        List<String> lasting = chosen.stream()
+                .filter(node -> holders.contains(node) || !Draining.includes(catalog, node))
+                .toList();
+        return heldBy(lasting.stream().anyMatch(members::isLive) ? lasting : chosen);
     }
 }

@@ -384,13 +384,25 @@ public final class Copies {
                     try {
                         startWorkflow(copy).run();
                         lostSinceMillis.remove(copy);
+                        copy.damagedGeneration = 0;
                     } catch (RuntimeException e) {
                         if (Damage.isLoss(e)) {
                             lostSinceMillis.putIfAbsent(copy, node.nowMillis());
+                            confirmDamage(copy);
+                        } else {
+                            copy.damagedGeneration = 0;
                         }
                         throw e;
                     }
                 });
+    }
+
+    /** A failed load doesn't tell: the mirror may be behind the cleaner, or this node's own disk at fault. */
+    private void confirmDamage(Copy copy) {
+        if (copy.view == null && !copy.isDamaged(0)) {
+            Damage.Loss loss = node.damage().survey(copy.name);
+            copy.damagedGeneration = loss == null ? 0 : loss.pointer().generation();
+        }
     }
 
     private PropagationWorkflow startWorkflow(Copy copy) {

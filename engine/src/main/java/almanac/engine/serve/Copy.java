@@ -37,6 +37,9 @@ final class Copy {
 
     long generation;
 
+    /** The generation of the pointer whose files the store was found to lack, while loading still fails so. Otherwise 0. */
+    long damagedGeneration;
+
     /** When it last fell behind its pointer. */
     long behindSinceMillis;
 
@@ -72,6 +75,13 @@ final class Copy {
 
     Copy(TableName name) {
         this.name = name;
+    }
+
+    /** Whether it can't be loaded for lack of files, and knows of no later version that might mend that. */
+    boolean isDamaged(long minVersion) {
+        return wanted != null
+                && wanted.generation() == damagedGeneration
+                && wanted.get().version() >= minVersion;
     }
 
     /** Stops answering at once, also from what a running load brings. The next load starts from nothing. */

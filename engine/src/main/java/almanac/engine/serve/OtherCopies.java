@@ -9,13 +9,16 @@ import almanac.engine.Node;
 import almanac.engine.access.Tenant;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.HeavyCalls;
+import almanac.engine.storage.Damage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +44,8 @@ final class OtherCopies {
     private final long tenantGeneration;
     /** The most telling of the reasons that copies gave. */
     private @Nullable AlmanacException refusal;
+    /** The holders that can't load their copies, since the store has lost files. */
+    private final Set<String> damaged = new HashSet<>();
 
     OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
         this.node = node;
@@ -73,6 +78,9 @@ final class OtherCopies {
         if (reply == null) {
             if (refusal != null) {
                 throw refusal;
+            }
+            if (!damaged.isEmpty() && damaged.containsAll(holders)) {
+                throw Damage.error();
             }
             return null;
         }
@@ -140,7 +148,7 @@ final class OtherCopies {
             }
             for (String holder : List.copyOf(asked.keySet())) {
                 Relayed.Reply reply = requireNonNull(asked.get(holder)).isDone()
-                        ? replyOf(requireNonNull(asked.remove(holder)))
+                        ? replyOf(holder, requireNonNull(asked.remove(holder)))
                         : null;
                 if (reply != null) {
                     return Map.entry(holder, reply);
@@ -150,13 +158,16 @@ final class OtherCopies {
         return null;
     }
 
-    private Relayed.@Nullable Reply replyOf(CompletableFuture<Relayed.Reply> done) {
+    private Relayed.@Nullable Reply replyOf(String holder, CompletableFuture<Relayed.Reply> done) {
         try {
             return node.await(done);
         } catch (AlmanacException e) {
             // The token may come from another copy that this node forwarded to, and which is further on.
             if (e.code().isRefusal() || e.code() == ErrorCode.INTERNAL) {
                 throw e;
+            }
+            if (e.problem().details().containsKey(OwnCopies.DAMAGED)) {
+                damaged.add(holder);
             }
             refusal = e.code() == ErrorCode.UNAVAILABLE ? refusal : e;
             return null;

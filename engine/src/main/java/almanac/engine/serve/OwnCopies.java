@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows from this node's copies, for its own clients and for other nodes. Tasks only, but for {@link #light}. */
 final class OwnCopies {
+    /** A detail of {@code UNAVAILABLE}: the store lacks files that this copy needs. Another copy may still have them. */
+    static final String DAMAGED = "damaged";
+
     private final Node node;
     private final Copies copies;
     private final Budget budget;
@@ -186,7 +189,7 @@ final class OwnCopies {
     private TableView viewAt(Copy copy, long minVersion) {
         TableView view = copy.view;
         if (view == null) {
-            throw noCopy(copy.name);
+            throw copy.isDamaged(minVersion) ? noCopy(copy.name).with(DAMAGED, true) : noCopy(copy.name);
         }
         if (view.version() < minVersion) {
             throw ErrorCode.VERSION_NOT_REACHED

@@ -20,9 +20,11 @@ import almanac.engine.commit.Operation;
 import almanac.engine.commit.Writes;
 import almanac.engine.rewrite.Rebased;
 import almanac.engine.rewrite.Replacement;
+import almanac.engine.serve.Lookups;
 import almanac.engine.task.Troubles;
 import almanac.engine.upload.Upload;
 import almanac.format.FileRef;
+import almanac.format.Keys;
 import almanac.format.Snapshot;
 import almanac.format.Table;
 import java.util.List;
@@ -75,6 +77,57 @@ class DamagedTablesTest {
             scene.send(scene.upload(TABLE, "overwrite_edits=true", file(1, "9")));
             assertSound(scene, "k0,9");
         });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SNAPSHOT", "DATA_FILES", "EDITS"})
+    void lookupsSayThatTheTableIsDamagedUntilItIsReplaced(Lost lost) {
+        afterLosing(lost, scene -> {
+            for (Machine machine :
+                    List.of(scene.front, scene.cluster.with(Role.SERVE).getFirst())) {
+                assertRefused(ErrorCode.TABLE_DAMAGED, () -> lookUp(scene, machine, 0));
+                assertRefused(ErrorCode.TABLE_DAMAGED, () -> lookUp(scene, machine, 2));
+            }
+
+            long version = scene.replace("overwrite_edits=true", file(1, "9")).version();
+            assertThat(lookUp(scene, scene.front, version)).isEqualTo(version);
+        });
+    }
+
+    @Test
+    void lookupsAreOnlyUnavailableWhileASoundCopyIsOutOfReach() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.outside.sleep(1000);
+            scene.auditor.stop();
+            Node node = scene.front.engine.node();
+            List<FileRef> files =
+                    scene.call(_ -> node.table(TABLE).base().file().files());
+            Machine sound =
+                    scene.cluster.machine(node.placement(TABLE).holders().getFirst());
+            scene.isolate(sound);
+            files.forEach(scene.cluster.objects::lose);
+            for (Machine server : scene.cluster.with(Role.SERVE)) {
+                if (!server.equals(sound)) {
+                    server.crash();
+                    server.files.clear();
+                    server.start();
+                }
+            }
+            scene.outside.sleep(10_000);
+
+            assertRefused(ErrorCode.UNAVAILABLE, () -> lookUp(scene, scene.front, 0));
+            scene.reconnect(sound);
+            scene.outside.sleep(3000);
+            assertThat(lookUp(scene, scene.front, 0)).isEqualTo(1);
+        });
+    }
+
+    private static long lookUp(Scene scene, Machine machine, long minVersion) {
+        Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), minVersion, Lookups.MAX_WAIT_MILLIS);
+        return scene.outside
+                .await(machine.serve(engine -> Readers.lookUp(engine, lookup)))
+                .version();
     }
 
     @Test

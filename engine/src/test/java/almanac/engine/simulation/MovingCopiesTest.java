@@ -13,6 +13,7 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.quota.Crowding;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class MovingCopiesTest {
@@ -43,6 +44,33 @@ class MovingCopiesTest {
             assertThat(Scene.copy(scene.cluster.machine(holders(scene).getFirst()), "k0")
                             .version())
                     .isEqualTo(2);
+        });
+    }
+
+    @Test
+    void newTableGetsACopyOnADrainingNodeOnlyIfNoOtherIsAlive() {
+        Scene.large(scene -> {
+            List<Machine> servers = scene.cluster.with(Role.SERVE);
+            List<Machine> draining = servers.subList(2, servers.size());
+            for (Machine machine : draining) {
+                scene.call(engine -> {
+                    Catalog catalog = engine.node().catalog();
+                    return catalog.swap(
+                            new Transaction().replace(catalog.read(Draining.FAMILY, machine.id), new Draining(0)));
+                });
+            }
+            scene.outside.sleep(1000);
+            Supplier<List<String>> chosen = () -> scene.call(engine -> Placement.DEFAULT
+                    .on(engine.node().members(), engine.node().catalog(), TABLE)
+                    .holders());
+
+            assertThat(chosen.get()).containsExactlyInAnyOrder(servers.get(0).id, servers.get(1).id);
+
+            servers.subList(0, 2).forEach(Machine::crash);
+            scene.outside.sleep(10_000);
+            assertThat(chosen.get())
+                    .containsAnyElementsOf(
+                            draining.stream().map(machine -> machine.id).toList());
         });
     }
 

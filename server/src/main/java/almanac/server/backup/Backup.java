@@ -43,6 +43,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,12 +158,26 @@ public final class Backup {
             }
             List<Path> earlier =
                     shelf.before(Shelf.Entry.of(result.file(), BackupFile.headerOf(result.file())), own::contains);
-            folder.delete(earlier.stream().skip(keep.getAsInt() - 1).toList());
+            folder.delete(spare(earlier, keep.getAsInt() - 1));
             return result.beside(shelf.entries().stream()
                     .map(Shelf.Entry::file)
                     .filter(file -> !earlier.contains(file))
                     .toList());
         }
+    }
+
+    /** Those that are neither among the first {@code kept}, nor among as many that hold every table. */
+    private static List<Path> spare(List<Path> newestFirst, int kept) throws IOException {
+        List<Path> spare = new ArrayList<>();
+        int whole = 0;
+        for (int index = 0; index < newestFirst.size(); index++) {
+            Path file = newestFirst.get(index);
+            boolean isWhole = BackupFile.headerOf(file).damaged().isEmpty();
+            if (isWhole ? whole++ >= kept : index >= kept) {
+                spare.add(file);
+            }
+        }
+        return spare;
     }
 
     private Result write(ClusterConfig cluster, OperatorMap.Records records, Lineage lineage) throws IOException {

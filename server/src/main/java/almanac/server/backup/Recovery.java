@@ -52,7 +52,10 @@ import java.util.stream.Collectors;
 public final class Recovery {
     private static final int OBJECTS_AT_ONCE = 4;
 
-    /** There while the cluster's store holds nothing but part of a recovery, which may be run again. It names the backup's line. */
+    /**
+     * There while the cluster's store holds nothing but part of a recovery, which may be run again. It names the backup's line.
+     * A crash or a copy of the folder may leave it behind, so it excuses only what a recovery writes.
+     */
     private static final String UNFINISHED = "recovery.unfinished";
 
     public record Result(
@@ -131,9 +134,10 @@ public final class Recovery {
     }
 
     /** Refuses a cluster that has had a map, as far as its folder here shows. */
-    public static void requireNew(ClusterConfig cluster) {
+    public static void requireNew(ClusterConfig cluster) throws IOException {
         for (NodeConfig node : cluster.with(Role.POINTER)) {
-            if (Files.exists(cluster.folderOf(node).resolve("pointer")) && !isUnfinished(cluster)) {
+            if (Files.exists(cluster.folderOf(node).resolve("pointer"))
+                    && (!isUnfinished(cluster) || PointerService.hasRun(cluster, node))) {
                 throw inUse(cluster);
             }
         }
@@ -184,7 +188,10 @@ public final class Recovery {
     private void begin(ClusterConfig cluster, CompressingStore store, PeerNetwork network) throws IOException {
         Path mark = cluster.folder().resolve(UNFINISHED);
         String line = header.lineage().line();
-        if (!Preflight.isUnused(store, cluster, network)) {
+        if (Preflight.isMarked(store, cluster, network)) {
+            throw inUse(cluster);
+        }
+        if (Preflight.hasObjects(store)) {
             if (!isUnfinished(cluster)) {
                 throw inUse(cluster);
             }

@@ -39,9 +39,18 @@ public record SecretFile(Path path) {
 
     /** Has a new secret accepted, unless a rotation has begun. */
     public void offerNew() throws IOException {
-        if (inRotation().isEmpty()) {
+        if (!isRotating()) {
             write(rotationPath(), current() + "\n" + random());
         }
+    }
+
+    public boolean isRotating() {
+        return !inRotation().isEmpty();
+    }
+
+    /** During a rotation. */
+    public boolean usesNew() {
+        return current().equals(inRotation().getLast());
     }
 
     public void useNew() throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.SecretFile;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.vertx.core.Future;
@@ -22,6 +23,7 @@ import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.SocketAddress;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.MessageDigest;
@@ -43,6 +45,9 @@ public final class PeerNetwork {
 
     /** The first is sent, and all are accepted. */
     private volatile List<String> secrets;
+
+    /** Where to look for the secret before each request. Nodes are told instead. */
+    private volatile @Nullable SecretFile followed;
 
     private final @Nullable Tls tls;
     private final OtherReleases otherReleases = new OtherReleases();
@@ -71,9 +76,12 @@ public final class PeerNetwork {
         return new PeerNetwork(cluster.secret(), Tls.of(cluster, self), otherHosts, names);
     }
 
-    /** For an operator's command, which calls nodes and listens on no port. */
+    /** For an operator's command, which calls nodes and listens on no port. It follows a rotation of the secret. */
     public static PeerNetwork forOperator(ClusterConfig cluster) {
-        return new PeerNetwork(cluster.secret(), Tls.trusting(cluster), Set.of(), InetAddress::getByName);
+        PeerNetwork network =
+                new PeerNetwork(cluster.secret(), Tls.trusting(cluster), Set.of(), InetAddress::getByName);
+        network.followed = cluster.secretFile();
+        return network;
     }
 
     private PeerNetwork(String secret, @Nullable Tls tls, Set<String> otherHosts, Addresses.NameService names) {
@@ -156,13 +164,25 @@ public final class PeerNetwork {
                 .setHost(host)
                 .setPort(port)
                 .setURI(uri)
-                .putHeader(SECRET_HEADER, secrets.getFirst())
+                .putHeader(SECRET_HEADER, secretToSend())
                 .putHeader(Versions.HEADER, Versions.OWN);
         if (storeWasMarked.getAsBoolean()) {
             options.putHeader(MARKED_HEADER, "1");
         }
         Long own = era.get();
         return own == null ? options : options.putHeader(ERA_HEADER, own.toString());
+    }
+
+    private String secretToSend() {
+        SecretFile file = followed;
+        if (file != null) {
+            try {
+                useSecrets(List.of(file.current()));
+            } catch (UncheckedIOException | IllegalArgumentException _) {
+                // The file is being copied over, and the last secret still holds.
+            }
+        }
+        return secrets.getFirst();
     }
 
     /** Opens a request at its host's last known address, which Vert.x would keep for 5 minutes whatever failed. */

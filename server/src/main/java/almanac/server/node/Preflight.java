@@ -32,14 +32,18 @@ public final class Preflight {
         }
     }
 
-    /** Whether the store has neither a cluster's mark nor any cluster's objects. Strangers' don't count. */
-    public static boolean isUnused(CompressingStore store, ClusterConfig cluster, PeerNetwork network) {
+    /** Whether a cluster has run on the store. */
+    public static boolean isMarked(CompressingStore store, ClusterConfig cluster, PeerNetwork network) {
         List<Testimony> marks = ask(
                 network,
                 witnesses -> ObjectStores.marksOf(store, cluster, witnesses).read());
-        return marks.stream().allMatch(mark -> mark.seen() == null)
-                && Patiently.await(() -> CompletableFuture.supplyAsync(() -> Adoption.anyObject(store)))
-                        .isEmpty();
+        return marks.stream().anyMatch(mark -> mark.seen() != null);
+    }
+
+    /** Whether the store has any cluster's objects. Strangers' don't count. */
+    public static boolean hasObjects(CompressingStore store) {
+        return Patiently.await(() -> CompletableFuture.supplyAsync(() -> Adoption.anyObject(store)))
+                .isPresent();
     }
 
     private static <T> T ask(PeerNetwork network, Function<Witnesses, CompletableFuture<T>> question) {

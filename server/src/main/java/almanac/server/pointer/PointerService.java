@@ -100,6 +100,14 @@ public final class PointerService implements AutoCloseable {
         }
     }
 
+    /** Whether the node's folder here has been part of a running group. */
+    public static boolean hasRun(ClusterConfig cluster, NodeConfig node) throws IOException {
+        return disk(cluster, node)
+                .load()
+                .filter(own -> own.position().isAfter(Position.FORMATTED))
+                .isPresent();
+    }
+
     /**
      * Lets this stopped node's next start, within an hour, go ahead with a majority of the members in place of all. Swaps that only the
      * absent members hold are lost, which can happen only if a present member's disk is also old or empty.
