@@ -47,12 +47,22 @@ import java.util.stream.Stream;
  *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
  * </ul>
  *
+ * <p>A round looks at one {@link Window} of the runs, data files and parts. Only the end of an erasure needs a whole pass.
+ *
  * <p>Garbage stays garbage, so two cleaners at once, or one that was paused, do no harm.
  */
 public final class Cleaner {
     private static final int OWNERS_PER_SWEEP = 10_000;
     /** What an object of a listing takes of the heap. */
     private static final int LISTED_BYTES = 128;
+    /** The same in a window, with what a round keeps for its owner if it has no other. */
+    private static final int WINDOWED_BYTES = 512;
+
+    private static final int LEAST_WINDOW = 64;
+    private static final String RUNS = ObjectNames.prefix(Address.Kind.RUN);
+    private static final String BASES = ObjectNames.prefix(Address.Kind.BASE);
+    private static final String PARTS = ObjectNames.prefix(Address.Kind.PART);
+    private static final List<String> WINDOWED = List.of(RUNS, Remnant.PREFIX, BASES, PARTS);
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
@@ -66,6 +76,11 @@ public final class Cleaner {
     private Marks marks;
     private long horizonGeneration = -1;
     private long horizonAtMillis;
+    private Window.Start nextWindow = Window.Start.OF_PASS;
+    /** The revision after which all of this pass was listed. */
+    private long passAfter;
+    /** Whether each of its rounds has deleted the data files and purged runs that it found. */
+    private boolean passIsClean;
 
     public Cleaner(Node node, Writes writes) {
         this.node = node;
@@ -103,18 +118,14 @@ public final class Cleaner {
         Map<Long, List<Listed>> packs = Listings.byOwner(node.scheduler(), node.store(), ObjectNames.PACKS, mostPacks);
         boolean hasAllPacks = packs.values().stream().mapToLong(List::size).sum() < mostPacks;
         Map<Long, List<Listed>> segments = Listings.byOwner(node, ObjectNames.SEGMENTS);
-        Map<Long, List<Listed>> runs = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.RUN));
-        Map<Long, List<Listed>> remnants = Listings.byOwner(node, Remnant.PREFIX);
-        thinning.learn(remnants, runs);
-        remnants.forEach((owner, objects) ->
-                runs.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(0, objects));
-        Map<Long, List<Listed>> lasting = new TreeMap<>();
-        for (Map<Long, List<Listed>> more : List.of(segments, packs, runs)) {
-            more.forEach((owner, objects) ->
-                    lasting.computeIfAbsent(owner, _ -> new ArrayList<>()).addAll(objects));
-        }
-        Map<Long, List<Listed>> bases = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.BASE));
-        Map<Long, List<Listed>> parts = Listings.byOwner(node, ObjectNames.prefix(Address.Kind.PART));
+        long mostOfAKind = Math.max(LEAST_WINDOW, node.settings().cacheBytes() / 2 / WINDOWED.size() / WINDOWED_BYTES);
+        Window window = new Window(node.scheduler(), node.store(), WINDOWED, nextWindow, mostOfAKind);
+        Map<Long, List<Listed>> remnants = window.of(Remnant.PREFIX);
+        thinning.learn(remnants, window.of(RUNS), window::covers);
+        Map<Long, List<Listed>> runs = joined(List.of(remnants, window.of(RUNS)));
+        Map<Long, List<Listed>> lasting = joined(List.of(segments, packs, runs));
+        Map<Long, List<Listed>> bases = window.of(BASES);
+        Map<Long, List<Listed>> parts = window.of(PARTS);
         if (!advanceHorizon()) {
             return;
         }
@@ -141,7 +152,12 @@ public final class Cleaner {
         Set<Long> spared = suspects.among(
                 Stream.concat(lasting.keySet().stream(), bases.keySet().stream())
                         .collect(Collectors.toSet()),
+                window.endsPass(),
                 live);
+        nextWindow = window.next();
+        passAfter = window.beginsPass() ? listedAfter : passAfter;
+        boolean wasClean = window.beginsPass() || passIsClean;
+        passIsClean = false;
         spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
@@ -151,13 +167,14 @@ public final class Cleaner {
         troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
         if (!onHold) {
             boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
-            troubles.attempt("sweep", () -> sweep(sweeps, horizon, lasting, unnamed));
+            troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed));
             troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
             LongPredicate needed =
                     owner -> open.contains(owner) || live.owners().contains(owner);
             boolean runsAreGone = troubles.attempt(
                     "delete purged runs",
                     () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
+            passIsClean = wasClean && filesAreGone && runsAreGone;
             troubles.attempt(
                     "erase",
                     () -> erase(
@@ -167,7 +184,7 @@ public final class Cleaner {
                             segments,
                             packs,
                             horizon,
-                            filesAreGone && runsAreGone && hasAllPacks));
+                            passIsClean && window.endsPass() && hasAllPacks));
         }
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
         for (long claim : folder.due(packs)) {
@@ -183,6 +200,13 @@ public final class Cleaner {
         relocate(horizon.relocation().expiredBefore());
     }
 
+    private static Map<Long, List<Listed>> joined(List<Map<Long, List<Listed>>> listings) {
+        Map<Long, List<Listed>> all = new TreeMap<>();
+        listings.forEach(listing -> listing.forEach((owner, objects) ->
+                all.computeIfAbsent(owner, _ -> new ArrayList<>(objects.size())).addAll(objects)));
+        return all;
+    }
+
     private void erase(
             List<Versioned<Erasure>> erasures,
             Map<Long, List<Listed>> segments,
@@ -190,12 +214,16 @@ public final class Cleaner {
             Horizon horizon,
             boolean othersAreGone) {
         long oldestUnfolded = folder.due(packs).stream().reduce(Long.MAX_VALUE, Math::min);
+        long oldestMidPass = erasures.stream()
+                .filter(erasure -> !erasure.get().isDone() && erasure.generation() > passAfter)
+                .map(erasure -> erasure.get().revision())
+                .reduce(Long.MAX_VALUE, Math::min);
         eraser.dropSuperseded(erasures, segments);
         boolean packsAreGone = eraser.eraseLeftOut(erasures, folder.leftOut(packs));
         eraser.eraseShares(
                 erasures,
                 segments,
-                othersAreGone && packsAreGone ? oldestUnfolded : 0,
+                othersAreGone && packsAreGone ? Math.min(oldestUnfolded, oldestMidPass) : 0,
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         eraser.forget(erasures, horizon);
     }
@@ -237,21 +265,23 @@ public final class Cleaner {
         return open;
     }
 
-    /** Carries out the sweeps that history has passed. What a pin still names is spared, and condemned anew later. */
+    /** Carries out the sweeps that history has passed, for the window's owners. What a pin still names is spared, and condemned anew later. */
     private void sweep(
-            List<Versioned<Sweep>> sweeps, Horizon horizon, Map<Long, List<Listed>> objects, Set<Long> unnamed) {
+            List<Versioned<Sweep>> sweeps, Horizon horizon, Window window, Map<Long, List<Listed>> objects, Set<Long> unnamed) {
         for (Versioned<Sweep> sweep : sweeps) {
-            if (sweep.get().revision() <= horizon.history().expiredBefore()) {
-                Set<Long> owners = new HashSet<>(sweep.get().owners());
+            if (sweep.get().revision() <= horizon.history().expiredBefore()
+                    && sweep.get().owners().stream().anyMatch(window::covers)) {
+                Set<Long> owners = sweep.get().owners().stream().filter(window::covers).collect(Collectors.toSet());
                 delete(objects, owner -> owners.contains(owner) && unnamed.contains(owner));
-                node.catalog().swap(new Transaction().delete(sweep.unchanged()));
+                List<Long> rest = sweep.get().owners().stream().filter(owner -> !window.covers(owner)).toList();
+                node.catalog().swap(new Transaction().replace(sweep, rest.isEmpty() ? null : new Sweep(sweep.get().revision(), rest)));
             }
         }
     }
 
     private void condemn(long revision, List<Versioned<Sweep>> sweeps, Set<Long> unnamed) {
         Set<Long> condemned = new HashSet<>();
-        sweeps.forEach(sweep -> condemned.addAll(sweep.get().owners()));
+        sweeps.forEach(sweep -> sweep.get().owners().stream().filter(unnamed::contains).forEach(condemned::add));
         List<Long> owners = unnamed.stream()
                 .filter(owner -> !condemned.contains(owner))
                 .limit(OWNERS_PER_SWEEP)

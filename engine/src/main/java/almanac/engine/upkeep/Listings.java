@@ -8,8 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
-/** Whole listings of the store, and deletions of any number of objects. */
+/** Listings of the store, and deletions of any number of objects. */
 final class Listings {
     private static final int PAGE = 1000;
 
@@ -28,22 +29,29 @@ final class Listings {
     static Map<Long, List<ObjectStore.Listed>> byOwner(
             Scheduler scheduler, ObjectStore store, String prefix, long most) {
         Map<Long, List<ObjectStore.Listed>> objects = new TreeMap<>();
-        long kept = 0;
-        String after = "";
-        while (true) {
-            List<ObjectStore.Listed> page = scheduler.await(store.list(prefix, after, PAGE));
-            if (page.isEmpty()) {
-                return objects;
+        long[] kept = {0};
+        scan(scheduler, store, prefix, "", object -> {
+            long owner = ObjectNames.owner(object.name());
+            if (kept[0] < most || !objects.containsKey(owner)) {
+                kept[0]++;
+                objects.computeIfAbsent(owner, _ -> new ArrayList<>()).add(object);
             }
+            return true;
+        });
+        return objects;
+    }
+
+    /** Shows the objects whose names sort after {@code after}, in order, for as long as {@code wantsMore} says so. */
+    static void scan(
+            Scheduler scheduler, ObjectStore store, String prefix, String after, Predicate<ObjectStore.Listed> wantsMore) {
+        List<ObjectStore.Listed> page = scheduler.await(store.list(prefix, after, PAGE));
+        while (!page.isEmpty()) {
             for (ObjectStore.Listed object : page) {
-                if (ObjectNames.isOurs(object.name())
-                        && (kept < most || !objects.containsKey(ObjectNames.owner(object.name())))) {
-                    kept++;
-                    objects.computeIfAbsent(ObjectNames.owner(object.name()), _ -> new ArrayList<>())
-                            .add(object);
+                if (ObjectNames.isOurs(object.name()) && !wantsMore.test(object)) {
+                    return;
                 }
             }
-            after = page.getLast().name();
+            page = scheduler.await(store.list(prefix, page.getLast().name(), PAGE));
         }
     }
 

@@ -9,26 +9,27 @@ import java.util.Set;
 
 /**
  * The owners whose objects a snapshot that can't be read may name. They are spared, in case it can be read again, and
- * the cleaning of all others goes on. A snapshot names only objects that were there before its swap, so any listing
- * made after the swap bounds them.
+ * the cleaning of all others goes on. A snapshot names only objects that were there before its swap, so any pass of
+ * listings begun after the swap bounds them.
  */
 final class Suspects {
     private static final class Bound {
         final Set<Long> owners = new HashSet<>();
-        int listings;
+        int passes;
     }
 
     private final Map<FileRef, Bound> bounds = new HashMap<>();
 
-    /** Call it once a round. {@code listed} are the owners in the round's listings, which came before its marks. */
-    Set<Long> among(Set<Long> listed, Marks.Live live) {
+    /** Call it for every {@link Window}. {@code listed} are the owners in the round's listings, which came before its marks. */
+    Set<Long> among(Set<Long> listed, boolean endsPass, Marks.Live live) {
         bounds.keySet().retainAll(live.unreadable().keySet());
         Set<Long> suspects = new HashSet<>();
         live.unreadable().forEach((snapshot, generation) -> {
             Bound bound = bounds.computeIfAbsent(snapshot, _ -> new Bound());
-            // The first listing may be older than the swap, and the second is not.
-            if (++bound.listings <= 2) {
+            // The first pass may be older than the swap, and the second is not.
+            if (bound.passes < 2) {
                 bound.owners.addAll(listed);
+                bound.passes += endsPass ? 1 : 0;
             }
             // An upload, a fold or a purge serves one table, though that may also be pinned.
             bound.owners.removeIf(

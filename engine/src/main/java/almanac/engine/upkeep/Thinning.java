@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +48,15 @@ final class Thinning {
         this.node = node;
     }
 
-    /** Call it before the round's barrier, with its listings. */
-    void learn(Map<Long, List<Listed>> remnants, Map<Long, List<Listed>> runs) {
+    /** Call it before the round's barrier, with its listings, which are whole for the owners that they cover. */
+    void learn(Map<Long, List<Listed>> remnants, Map<Long, List<Listed>> runs, LongPredicate covered) {
         List<Listed> due = remnants.values().stream()
                 .flatMap(List::stream)
                 .filter(remnant -> runs.getOrDefault(ObjectNames.owner(remnant.name()), List.of()).stream()
                         .anyMatch(run -> ObjectNames.sequence(run.name()) == ObjectNames.sequence(remnant.name())))
                 .toList();
-        candidates.keySet().retainAll(due.stream().map(Listed::name).collect(Collectors.toSet()));
+        Set<String> names = due.stream().map(Listed::name).collect(Collectors.toSet());
+        candidates.keySet().removeIf(name -> covered.test(ObjectNames.owner(name)) && !names.contains(name));
         List<Listed> fresh = due.stream()
                 .filter(listed -> !candidates.containsKey(listed.name()))
                 .toList();
