@@ -1,0 +1,133 @@
+package almanac.engine.simulation;
+
+import static almanac.engine.simulation.Scene.TABLE;
+import static almanac.engine.simulation.Scene.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.Caller;
+import almanac.engine.Cbor;
+import almanac.engine.TableName;
+import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.Label;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.Address;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The store has several times as many runs or data files as the cleaner holds at once, which here is 256 of a kind. */
+class LargeStoreTest {
+    /** These owners sort before those of real uploads. */
+    private static final long FIRST_OWNER = 1L << 62;
+
+    private static final int OWNERS = 1000;
+
+    @Test
+    void cleanerHoldsFewDataFilesAtOnceAndDeletesAllThatNothingNames() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            List<String> named = scene.cluster.objects.names("base/");
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list"));
+            leave(scene, Address.Kind.BASE);
+            List<Integer> deleted = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("delete base/")) {
+                    deleted.add(message.what().split(" ").length - 1);
+                }
+            });
+            cleaning.release();
+
+            scene.outside.sleep(30_000);
+
+            assertThat(deleted).isNotEmpty().allMatch(objects -> objects <= 256);
+            assertThat(scene.cluster.objects.names("base/")).isEqualTo(named);
+            scene.settle();
+        });
+    }
+
+    @Test
+    void runsOfEveryWindowOutlastTheHistoryAndThenGo() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            List<String> runs = leave(scene, Address.Kind.RUN);
+
+            scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS - 1000);
+            assertThat(scene.cluster.objects.names("run/")).containsAll(runs);
+            scene.outside.sleep(8 * Scene.SHORT_HISTORY_MILLIS);
+
+            assertThat(scene.cluster.objects.names("run/")).doesNotContainAnyElementsOf(runs);
+            assertThat(scene.rows()).hasSize(20);
+            scene.settle();
+        });
+    }
+
+    @Test
+    void filesOfATableThatCannotBeReadAreSparedInALateWindow() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.outside.sleep(100);
+            scene.auditor.stop();
+            List<String> named = scene.cluster.objects.names("base/");
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list"));
+            leave(scene, Address.Kind.RUN);
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.objects.lose(
+                    scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).snapshot());
+            cleaning.release();
+            scene.cluster.machines.forEach(Machine::start);
+
+            scene.outside.sleep(30_000);
+
+            assertThat(scene.cluster.objects.names("base/")).isNotEmpty().isEqualTo(named);
+        });
+    }
+
+    /** Each purge comes at another point of a pass, and has a run to delete in its first window and one in its last. */
+    @Test
+    void erasureEndsOnlyAfterAWholePass() {
+        Scene.largeForADay(scene -> {
+            leave(scene, Address.Kind.RUN);
+            for (int index = 0; index < 4; index++) {
+                TableName table = new TableName("acme", "t" + index);
+                scene.send(scene.upload(table, "", file(20, "1")));
+                scene.auditor.stop();
+                List<String> runs = new ArrayList<>();
+                for (long owner : List.of(FIRST_OWNER - 1 - index, Long.MAX_VALUE - 1 - index)) {
+                    runs.add(nameOf(Address.Kind.RUN, owner));
+                    scene.outside.await(put(scene, Label.nameOf(owner), Cbor.encode(new Label(table, 0))));
+                    scene.outside.await(put(scene, runs.getLast(), new byte[1]));
+                }
+                scene.outside.sleep(index * scene.cluster.settings.cleaningMillis());
+
+                scene.call(engine -> engine.builder().purges().purge(table, new Caller("", "purge")));
+                scene.cluster.within(
+                        600_000,
+                        "the erasure is done",
+                        () -> scene.cluster.pointers.get(Erasure.FAMILY, table.toString()).isDone());
+
+                assertThat(scene.cluster.objects.names("run/")).doesNotContainAnyElementsOf(runs);
+            }
+        });
+    }
+
+    /** One object each of many owners that have gone. */
+    private static List<String> leave(Scene scene, Address.Kind kind) {
+        List<String> names = LongStream.range(FIRST_OWNER, FIRST_OWNER + OWNERS)
+                .mapToObj(owner -> nameOf(kind, owner))
+                .toList();
+        names.stream().map(name -> put(scene, name, new byte[1])).toList().forEach(scene.outside::await);
+        return names;
+    }
+
+    private static String nameOf(Address.Kind kind, long owner) {
+        return ObjectNames.of(new Address.Stored(kind, owner, 0));
+    }
+
+    private static CompletableFuture<Void> put(Scene scene, String name, byte[] content) {
+        return scene.front.engine.node().store().put(name, content, ObjectStore.Lane.BULK);
+    }
+}
