@@ -1,5 +1,7 @@
 package almanac.engine.quota;
 
+import almanac.engine.HeapShares;
+import java.util.List;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.admit.Budget;
@@ -29,10 +31,7 @@ public final class Crowding {
 
     private Crowding() {}
 
-    /**
-     * Keeps this node's mark up to date. Half of its heap is for records and copies, or an eighth on a builder, whose
-     * uploads may take the rest. Any thread.
-     */
+    /** Keeps this node's mark up to date. It is full past {@link HeapShares#tableBytes}. Any thread. */
     public static void watch(Node node, IntSupplier copies, long heapBytes) {
         Tasks.repeat(node.scheduler(), "count tables", CHECK_MILLIS, () -> {
             if (!node.catalog().isFollowing()) {
@@ -40,8 +39,8 @@ public final class Crowding {
             }
             Versioned<Full> mark = node.catalog().read(Full.FAMILY, node.id());
             long records = node.catalog().size() - (mark.value() == null ? 0L : 1L);
-            int part = node.members().with(Role.BUILD).contains(node.id()) ? 8 : 2;
-            boolean isFull = RECORD_BYTES * records + (long) COPY_BYTES * copies.getAsInt() > heapBytes / part;
+            long mostBytes = new HeapShares(heapBytes, rolesOf(node, node.id())).tableBytes();
+            boolean isFull = RECORD_BYTES * records + (long) COPY_BYTES * copies.getAsInt() > mostBytes;
             if (isFull) {
                 node.scheduler().troubles().failed(WORK, "", refusal(node.id(), heapBytes));
             } else {
@@ -61,12 +60,14 @@ public final class Crowding {
     /** Throws 429 while any node that is alive is full. */
     static void requireRoom(Node node) {
         for (Versioned<Full> mark : node.catalog().list(Full.FAMILY, "")) {
-            boolean isMember = Stream.of(Role.values())
-                    .anyMatch(role -> node.members().with(role).contains(mark.name()));
-            if (isMember && node.members().isLive(mark.name())) {
+            if (!rolesOf(node, mark.name()).isEmpty() && node.members().isLive(mark.name())) {
                 throw refusal(mark.name(), mark.get().heapBytes());
             }
         }
+    }
+
+    private static List<Role> rolesOf(Node node, String id) {
+        return Stream.of(Role.values()).filter(role -> node.members().with(role).contains(id)).toList();
     }
 
     private static RuntimeException refusal(String node, long heapBytes) {

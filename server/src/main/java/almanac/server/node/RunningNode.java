@@ -1,5 +1,6 @@
 package almanac.server.node;
 
+import almanac.engine.HeapShares;
 import almanac.engine.Engine;
 import almanac.engine.Node;
 import almanac.engine.Role;
@@ -79,6 +80,7 @@ public final class RunningNode implements AutoCloseable {
         int cores = Runtime.getRuntime().availableProcessors();
         Path folder = cluster.folderOf(self);
         Needs.proveDescriptors();
+        HeapShares heap = HeapShares.ofThisProcess(self.roles());
         int workers = Math.clamp(cores / 2, 2, 16);
         // In any other role, edits or lookups may be waiting for what is computed.
         TaskScheduler scheduler = self.roles().equals(List.of(Role.BUILD))
@@ -123,7 +125,7 @@ public final class RunningNode implements AutoCloseable {
         Node shared = Node.of(
                 self.id(),
                 Roster.members(cluster),
-                settings(cluster),
+                settings(cluster, heap),
                 scheduler,
                 identity.store(),
                 identity.pointers(),
@@ -161,9 +163,8 @@ public final class RunningNode implements AutoCloseable {
                     shared.workspace().leases(),
                     new Spools(folder, disk::failed)));
         }
-        // The parser and the cache have parts of the heap to themselves, and the collector needs room to work in.
         long budgetBytes =
-                cluster.setting("budget_megabytes", Runtime.getRuntime().maxMemory() / (parser == null ? 3 : 4) >> 20)
+                cluster.setting("budget_megabytes", heap.budgetBytes() >> 20)
                         << 20;
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, parser, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
@@ -224,14 +225,14 @@ public final class RunningNode implements AutoCloseable {
         return folder.resolve(self.has(Role.SERVE) ? "copies" : "scratch");
     }
 
-    private static Settings settings(ClusterConfig cluster) {
+    private static Settings settings(ClusterConfig cluster, HeapShares heap) {
         return new Settings(
                 ByteBuffer.wrap(Sha256.of("key hash " + cluster.secret())).getLong(),
                 1000 * cluster.setting("history_seconds", DAY_SECONDS),
                 1000 * cluster.setting("idempotency_seconds", DAY_SECONDS),
                 1000 * cluster.setting("upload_idle_seconds", DAY_SECONDS),
                 (int) cluster.setting("history_uploads", 3),
-                cluster.setting("cache_megabytes", Runtime.getRuntime().maxMemory() / 8 >> 20) << 20,
+                cluster.setting("cache_megabytes", heap.cacheBytes() >> 20) << 20,
                 Settings.Sizes.DEFAULT,
                 tenantLimits(cluster),
                 (int) cluster.setting("default_copies", Placement.DEFAULT.copies()),

@@ -20,9 +20,12 @@ import org.apache.ratis.util.TimeDuration;
 record RaftSettings(long electionMillis, long snapshotBytes, long ringBytes) {
     static final int APPEND_BYTES = Wire.MAX_ENTRY_BYTES + (1 << 16);
 
-    /** The log since the last snapshot takes heap too, and the node may have other roles. */
     static RaftSettings of(ClusterConfig cluster) {
-        long heapBytes = Runtime.getRuntime().maxMemory();
+        return of(cluster, Runtime.getRuntime().maxMemory());
+    }
+
+    /** The log since the last snapshot takes heap too, and the node may have other roles. */
+    static RaftSettings of(ClusterConfig cluster, long heapBytes) {
         return new RaftSettings(
                 cluster.setting("pointer_election_millis", 300),
                 cluster.setting("pointer_snapshot_bytes", Math.min(32 << 20, heapBytes / 32)),

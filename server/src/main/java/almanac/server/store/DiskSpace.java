@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 final class DiskSpace {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
 
-    /** About what the catalog holds for one object. It has a third of the heap. */
+    /** About what the catalog holds for one object. */
     private static final int OBJECT_HEAP_BYTES = 400;
 
     private final IntSupplier objects;
@@ -33,9 +33,9 @@ final class DiskSpace {
     private final AtomicLong settledBytes = new AtomicLong();
     private volatile long claimableBytes;
 
-    DiskSpace(Path folder, long capacityBytes, long heapBytes, IntSupplier objects) throws IOException {
+    DiskSpace(Path folder, long capacityBytes, long catalogBytes, IntSupplier objects) throws IOException {
         this.objects = objects;
-        this.mostObjects = heapBytes / 3 / OBJECT_HEAP_BYTES;
+        this.mostObjects = catalogBytes / OBJECT_HEAP_BYTES;
         this.disk = Files.getFileStore(folder);
         this.capacityBytes = capacityBytes;
         this.reserveBytes = Math.min(MAX_RESERVE_BYTES, Math.min(capacityBytes, disk.getTotalSpace()) / 16);

@@ -3,6 +3,7 @@ package almanac.server.store;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import almanac.engine.HeapShares;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.net.Versions;
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class LocalObjects implements AutoCloseable {
     private static final String FORMAT_AND_LOCK = "format-1";
 
     private final Catalog catalog = new Catalog();
-    private final RecentObjects recent = new RecentObjects();
+    private final RecentObjects recent;
     private final Set<LogFile> logFiles = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> arriving = new ConcurrentHashMap<>();
     private final AtomicLong logNumbers = new AtomicLong();
@@ -45,7 +46,8 @@ final class LocalObjects implements AutoCloseable {
     private final SmallObjectLog promptLog;
     private final SmallObjectLog bulkLog;
 
-    LocalObjects(Path folder, StoreSettings settings) throws IOException {
+    LocalObjects(Path folder, StoreSettings settings, HeapShares heap) throws IOException {
+        recent = new RecentObjects(heap.heapBytes());
         for (Path path : Disk.durableFiles(folder)) {
             // Records of a newer format would look like damage, and their logs would be deleted.
             if (path.getFileName().toString().startsWith("format-")
@@ -60,7 +62,7 @@ final class LocalObjects implements AutoCloseable {
         }
         logFolder = folder.resolve("small");
         space = new DiskSpace(
-                folder, settings.capacityBytes(), Runtime.getRuntime().maxMemory(), catalog::objects);
+                folder, settings.capacityBytes(), heap.objectBytes(), catalog::objects);
         bulkSyncs = new BulkSyncs(settings);
         largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
         trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond());

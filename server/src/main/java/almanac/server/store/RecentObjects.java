@@ -11,19 +11,22 @@ import org.jspecify.annotations.Nullable;
  * from here, with no disk thread. The key is the seal, so content that has been replaced is never found.
  */
 final class RecentObjects {
-    private static final long MAX_BYTES =
-            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
     private static final int OVERHEAD_BYTES = 512;
 
     private final Map<Seal, ByteBuffer> contents = new ConcurrentHashMap<>();
     private final ArrayDeque<Seal> oldestFirst = new ArrayDeque<>();
+    private final long mostBytes;
     private long bytes;
+
+    RecentObjects(long heapBytes) {
+        mostBytes = Math.min(32 << 20, heapBytes / 64);
+    }
 
     synchronized void add(Seal seal, ByteBuffer content) {
         contents.put(seal, content);
         oldestFirst.add(seal);
         bytes += seal.sealedBytes() + OVERHEAD_BYTES;
-        while (bytes > MAX_BYTES) {
+        while (bytes > mostBytes) {
             Seal oldest = oldestFirst.remove();
             contents.remove(oldest);
             bytes -= oldest.sealedBytes() + OVERHEAD_BYTES;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import almanac.engine.HeapShares;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.task.Troubles;
 import almanac.server.config.ClusterConfig;
@@ -74,7 +75,7 @@ public final class StoreService implements AutoCloseable {
                 placement.nodes().stream().filter(each -> !each.equals(self)).toList();
         settings = StoreSettings.of(cluster);
         folder = cluster.folderOf(node).resolve("store");
-        objects = new LocalObjects(folder, settings);
+        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()));
         reads = new LocalReads(objects.catalog());
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);

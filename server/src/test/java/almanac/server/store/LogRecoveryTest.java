@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.HeapShares;
+import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -171,7 +173,7 @@ class LogRecoveryTest {
 
     private LocalObjects open() throws IOException {
         LocalObjects objects =
-                new LocalObjects(folder, StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())));
+                new LocalObjects(folder, StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())), HeapShares.ofThisProcess(List.of(Role.STORE)));
         objects.recover();
         return objects;
     }
