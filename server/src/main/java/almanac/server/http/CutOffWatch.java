@@ -1,5 +1,8 @@
 package almanac.server.http;
 
+import almanac.engine.admit.Charge;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import almanac.engine.cluster.Members;
 import io.vertx.core.Vertx;
 import java.util.concurrent.CompletableFuture;
@@ -10,33 +13,35 @@ import java.util.concurrent.CompletableFuture;
  * charged for as long.
  */
 final class CutOffWatch {
-    private final Members members;
+    final CompletableFuture<Reply> reply;
+
+    private final CompletableFuture<Reply> work;
+    private final Supplier<Charge> charge;
+    private final BooleanSupplier isCutOff;
     private final String self;
-    private final CompletableFuture<Reply> reply;
-    private final Runnable keepCharged;
     private long cutOffMillis;
 
-    private CutOffWatch(Members members, String self, CompletableFuture<Reply> reply, Runnable keepCharged) {
-        this.keepCharged = keepCharged;
-        this.members = members;
+    CutOffWatch(CompletableFuture<Reply> work, Supplier<Charge> charge, BooleanSupplier isCutOff, String self) {
+        this.reply = work.copy();
+        this.work = work;
+        this.charge = charge;
+        this.isCutOff = isCutOff;
         this.self = self;
-        this.reply = reply;
     }
 
     static CompletableFuture<Reply> over(
             CompletableFuture<Reply> work, Exchange exchange, Members members, String self) {
-        CutOffWatch watch = new CutOffWatch(
-                members, self, work.copy(), () -> exchange.charge().keepUntil(work));
+        CutOffWatch watch = new CutOffWatch(work, exchange::charge, () -> members.isCutOff(self), self);
         Vertx vertx = exchange.context.owner();
         long timer = vertx.setPeriodic(Relay.CHECK_MILLIS, _ -> watch.check());
         exchange.onReply(() -> vertx.cancelTimer(timer));
         return watch.reply;
     }
 
-    private void check() {
-        cutOffMillis = members.isCutOff(self) ? cutOffMillis + Relay.CHECK_MILLIS : 0;
+    void check() {
+        cutOffMillis = isCutOff.getAsBoolean() ? cutOffMillis + Relay.CHECK_MILLIS : 0;
         if (cutOffMillis >= Relay.GIVE_UP_MILLIS && !reply.isDone()) {
-            keepCharged.run();
+            charge.get().keepUntil(work);
             reply.completeExceptionally(Relay.unavailable(self));
         }
     }
