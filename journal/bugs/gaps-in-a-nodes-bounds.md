@@ -25,4 +25,4 @@ Models, by reading. Another model tried them on clusters with a builder of 512 M
 ## Test
 
 `BoundedNodesTest`, `HardQuotasTest.builderIsFullSoonerThanAnotherNodeWithItsHeap`, `ListingsTest`, `MovingCopiesTest.fullNodesGetNoCopyByAMoveOrASettingUntilTheyHaveRoom`, `CopyFolderTest.filePastTheLimitOfMappingsIsRefusedAsOnAFullDiskUntilAnotherHasGone` and
-`PeerNetworkTest.theOldestOfTooManyUnfinishedHandshakesAreClosedAndCallsGoOn`. Only the script shows the first row. Of the charge that outlives its reply, only `Charge` is tested, and not its use by `CutOffWatch`.
+`PeerNetworkTest.theOldestOfTooManyUnfinishedHandshakesAreClosedAndCallsGoOn`. `RecentObjectsTest` and `RaftSettingsTest` hold the three buffers of the first row to their sizes, and `CutOffWatchTest` shows the charge that outlives its reply. The first row's limit is [lower now](several-roles-fill-the-heap.md).

@@ -63,6 +63,4 @@ A third model took the gaps that the second had left, with the same heaps, on an
 
 - A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it. That ends no node.
 - A dropped table keeps its pointer for good. These count toward a full node, which refuses new tables and lives, but toward no tenant's quota.
-- The cleaner holds a whole listing of runs, data files and segments, at about 130 bytes for each object and 300 for each upload or merge. Nearly all of these have over 256 KiB, so a builder of 512 MB would
-  need hundreds of gigabytes of them to fill. **That could end it, and was not run.** A partial listing isn't safe as it stands: erasures, and the sparing of a damaged table's objects, rest on a whole one.
-- The bounds of different roles are not added up. A node of 256 MB that is a store node at its limit of objects, and also has half of its heap in records and copies, **could end. That was not run.**
+- The cleaner's [listing of runs and data files](cleaner-lists-the-whole-store.md) and [the sum of several roles](several-roles-fill-the-heap.md) have been fixed since. Those files say what each leaves.
