@@ -79,8 +79,8 @@ public final class Cleaner {
     private Window.Start nextWindow = Window.Start.OF_PASS;
     /** The revision after which all of this pass was listed. */
     private long passAfter;
-    /** Whether each of its rounds has deleted the data files and purged runs that it found. */
-    private boolean passIsClean;
+    /** No round of this pass has left anything of the erasures below this revision, apart from the segments. */
+    private long cleanBefore;
 
     public Cleaner(Node node, Writes writes) {
         this.node = node;
@@ -156,8 +156,8 @@ public final class Cleaner {
                 live);
         nextWindow = window.next();
         passAfter = window.beginsPass() ? listedAfter : passAfter;
-        boolean wasClean = window.beginsPass() || passIsClean;
-        passIsClean = false;
+        long wasCleanBefore = window.beginsPass() ? Long.MAX_VALUE : cleanBefore;
+        cleanBefore = 0;
         spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
@@ -174,7 +174,10 @@ public final class Cleaner {
             boolean runsAreGone = troubles.attempt(
                     "delete purged runs",
                     () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
-            passIsClean = wasClean && filesAreGone && runsAreGone;
+            if (filesAreGone && runsAreGone && hasAllPacks) {
+                // A claim that still has packs may be open, and then its runs were spared.
+                cleanBefore = folder.due(packs).stream().reduce(wasCleanBefore, Math::min);
+            }
             troubles.attempt(
                     "erase",
                     () -> erase(
@@ -184,7 +187,7 @@ public final class Cleaner {
                             segments,
                             packs,
                             horizon,
-                            passIsClean && window.endsPass() && hasAllPacks));
+                            window.endsPass() ? cleanBefore : 0));
         }
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
         for (long claim : folder.due(packs)) {
@@ -212,8 +215,7 @@ public final class Cleaner {
             Map<Long, List<Listed>> segments,
             Map<Long, List<Listed>> packs,
             Horizon horizon,
-            boolean othersAreGone) {
-        long oldestUnfolded = folder.due(packs).stream().reduce(Long.MAX_VALUE, Math::min);
+            long endBefore) {
         long oldestMidPass = erasures.stream()
                 .filter(erasure -> !erasure.get().isDone() && erasure.generation() > passAfter)
                 .map(erasure -> erasure.get().revision())
@@ -223,7 +225,7 @@ public final class Cleaner {
         eraser.eraseShares(
                 erasures,
                 segments,
-                othersAreGone && packsAreGone ? Math.min(oldestUnfolded, oldestMidPass) : 0,
+                packsAreGone ? Math.min(endBefore, oldestMidPass) : 0,
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
         eraser.forget(erasures, horizon);
     }
