@@ -11,9 +11,12 @@ public record HeapShares(long heapBytes, List<Role> roles) {
         return new HeapShares(Runtime.getRuntime().maxMemory(), roles);
     }
 
-    /** The default of what requests may hold. */
+    /** The default of what requests may hold. In a small heap, their buffers of a few megabytes take up to twice their size. */
     public long budgetBytes() {
-        return heapBytes / (hasSeveralRoles() || roles.contains(Role.BUILD) ? 4 : 3);
+        if (roles.contains(Role.BUILD)) {
+            return heapBytes / (buildsBesideStorage() ? 8 : 4);
+        }
+        return heapBytes / (hasSeveralRoles() ? 8 : 3);
     }
 
     /** The default of {@link Settings#cacheBytes}, of which each role holds one or more. */
