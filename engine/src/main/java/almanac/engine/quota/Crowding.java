@@ -1,7 +1,6 @@
 package almanac.engine.quota;
 
 import almanac.engine.HeapShares;
-import java.util.List;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.admit.Budget;
@@ -9,6 +8,7 @@ import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Transaction;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.task.Tasks;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -67,7 +67,9 @@ public final class Crowding {
     }
 
     private static List<Role> rolesOf(Node node, String id) {
-        return Stream.of(Role.values()).filter(role -> node.members().with(role).contains(id)).toList();
+        return Stream.of(Role.values())
+                .filter(role -> node.members().with(role).contains(id))
+                .toList();
     }
 
     private static RuntimeException refusal(String node, long heapBytes) {

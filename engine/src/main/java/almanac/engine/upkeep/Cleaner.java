@@ -269,21 +269,35 @@ public final class Cleaner {
 
     /** Carries out the sweeps that history has passed, for the window's owners. What a pin still names is spared, and condemned anew later. */
     private void sweep(
-            List<Versioned<Sweep>> sweeps, Horizon horizon, Window window, Map<Long, List<Listed>> objects, Set<Long> unnamed) {
+            List<Versioned<Sweep>> sweeps,
+            Horizon horizon,
+            Window window,
+            Map<Long, List<Listed>> objects,
+            Set<Long> unnamed) {
         for (Versioned<Sweep> sweep : sweeps) {
             if (sweep.get().revision() <= horizon.history().expiredBefore()
                     && sweep.get().owners().stream().anyMatch(window::covers)) {
-                Set<Long> owners = sweep.get().owners().stream().filter(window::covers).collect(Collectors.toSet());
+                Set<Long> owners =
+                        sweep.get().owners().stream().filter(window::covers).collect(Collectors.toSet());
                 delete(objects, owner -> owners.contains(owner) && unnamed.contains(owner));
-                List<Long> rest = sweep.get().owners().stream().filter(owner -> !window.covers(owner)).toList();
-                node.catalog().swap(new Transaction().replace(sweep, rest.isEmpty() ? null : new Sweep(sweep.get().revision(), rest)));
+                List<Long> rest = sweep.get().owners().stream()
+                        .filter(owner -> !window.covers(owner))
+                        .toList();
+                node.catalog()
+                        .swap(new Transaction()
+                                .replace(
+                                        sweep,
+                                        rest.isEmpty()
+                                                ? null
+                                                : new Sweep(sweep.get().revision(), rest)));
             }
         }
     }
 
     private void condemn(long revision, List<Versioned<Sweep>> sweeps, Set<Long> unnamed) {
         Set<Long> condemned = new HashSet<>();
-        sweeps.forEach(sweep -> sweep.get().owners().stream().filter(unnamed::contains).forEach(condemned::add));
+        sweeps.forEach(
+                sweep -> sweep.get().owners().stream().filter(unnamed::contains).forEach(condemned::add));
         List<Long> owners = unnamed.stream()
                 .filter(owner -> !condemned.contains(owner))
                 .limit(OWNERS_PER_SWEEP)

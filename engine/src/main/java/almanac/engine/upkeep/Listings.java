@@ -43,7 +43,11 @@ final class Listings {
 
     /** Shows the objects whose names sort after {@code after}, in order, for as long as {@code wantsMore} says so. */
     static void scan(
-            Scheduler scheduler, ObjectStore store, String prefix, String after, Predicate<ObjectStore.Listed> wantsMore) {
+            Scheduler scheduler,
+            ObjectStore store,
+            String prefix,
+            String after,
+            Predicate<ObjectStore.Listed> wantsMore) {
         List<ObjectStore.Listed> page = scheduler.await(store.list(prefix, after, PAGE));
         while (!page.isEmpty()) {
             for (ObjectStore.Listed object : page) {

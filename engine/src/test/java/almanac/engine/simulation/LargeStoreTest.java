@@ -107,7 +107,10 @@ class LargeStoreTest {
                 scene.cluster.within(
                         600_000,
                         "the erasure is done",
-                        () -> scene.cluster.pointers.get(Erasure.FAMILY, table.toString()).isDone());
+                        () -> scene.cluster
+                                .pointers
+                                .get(Erasure.FAMILY, table.toString())
+                                .isDone());
 
                 assertThat(scene.cluster.objects.names("run/")).doesNotContainAnyElementsOf(runs);
             }

@@ -1,11 +1,11 @@
 package almanac.server.http;
 
 import almanac.engine.admit.Charge;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import almanac.engine.cluster.Members;
 import io.vertx.core.Vertx;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Gives up a write that came straight to a builder which has lost the store, as a {@link Relay} does for one that it has

@@ -1,7 +1,7 @@
 package almanac.server.node;
 
-import almanac.engine.HeapShares;
 import almanac.engine.Engine;
+import almanac.engine.HeapShares;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.Settings;
@@ -163,9 +163,7 @@ public final class RunningNode implements AutoCloseable {
                     shared.workspace().leases(),
                     new Spools(folder, disk::failed)));
         }
-        long budgetBytes =
-                cluster.setting("budget_megabytes", heap.budgetBytes() >> 20)
-                        << 20;
+        long budgetBytes = cluster.setting("budget_megabytes", heap.budgetBytes() >> 20) << 20;
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, parser, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));

@@ -61,8 +61,7 @@ final class LocalObjects implements AutoCloseable {
             throw new IOException("another process is using " + folder + "; stop it first");
         }
         logFolder = folder.resolve("small");
-        space = new DiskSpace(
-                folder, settings.capacityBytes(), heap.objectBytes(), catalog::objects);
+        space = new DiskSpace(folder, settings.capacityBytes(), heap.objectBytes(), catalog::objects);
         bulkSyncs = new BulkSyncs(settings);
         largeFiles = new LargeObjectFiles(folder.resolve("large"), bulkSyncs);
         trash = new Trash(Disk.createFolder(folder.resolve("large")), settings.deletedBytesPerSecond());

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.HeapShares;
 import almanac.engine.Role;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,7 +16,8 @@ class DiskSpaceTest {
     @Test
     void objectsThatFillTheHeapStopUploadsAndThenEditsButNotTheCleaner(@TempDir Path folder) throws IOException {
         AtomicInteger objects = new AtomicInteger(190_000);
-        DiskSpace space = new DiskSpace(folder, 1 << 20, new HeapShares(256 << 20, List.of(Role.STORE)).objectBytes(), objects::get);
+        DiskSpace space = new DiskSpace(
+                folder, 1 << 20, new HeapShares(256 << 20, List.of(Role.STORE)).objectBytes(), objects::get);
         space.measure(() -> 0);
         assertThat(space.hasRoomForUploads()).isTrue();
 

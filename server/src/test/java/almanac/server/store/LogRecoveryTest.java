@@ -172,8 +172,10 @@ class LogRecoveryTest {
     }
 
     private LocalObjects open() throws IOException {
-        LocalObjects objects =
-                new LocalObjects(folder, StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())), HeapShares.ofThisProcess(List.of(Role.STORE)));
+        LocalObjects objects = new LocalObjects(
+                folder,
+                StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())),
+                HeapShares.ofThisProcess(List.of(Role.STORE)));
         objects.recover();
         return objects;
     }

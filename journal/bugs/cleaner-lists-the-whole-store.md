@@ -1,0 +1,35 @@
+# The cleaner held a listing of the whole store
+
+Names: invariant 9; listing-1
+State: fixed
+
+## Who found it
+
+A model, by reading. Another model worked out the size, and fixed it.
+
+## How it showed
+
+An upload or merge of over 256 KiB can leave a run and a label for the history's length. With their entries in the round's maps, those come to about 800 bytes of heap by arithmetic. A builder of 512 MB ends at about 375 MB in use, so
+some 400,000 would end even an idle one, at every start. That is five a second for a day, or 100 GB, and no limit forbids it.
+
+## Cause
+
+Each round listed all runs, remnants, data files and parts before it deleted any.
+
+## Fix
+
+A round lists a `Window`: a range of owners, whole for each of them, that ends once a kind has one object for each 4 KiB of `cache_megabytes`. Whether an object is garbage depends only on its owner, so those rules are as they were. Three things rested on a whole listing:
+
+- A damaged table's suspects are gathered over two whole passes, where they took two listings.
+- A sweep keeps the owners that are outside the window.
+- An erasure ends only with a pass that began after it, and in which no round failed to delete or met an older claim's packs.
+
+Still held whole: the segments, at one for each claim; about 40 bytes for each owner that waits in a sweep; the addresses of tables' present files; and about 70 bytes an owner for each table that can't be read. None of those was run to its end.
+
+## Cost
+
+A pass takes a round for each window, so a builder of 512 MB needs 25 minutes for 800,000 runs. Deletions wait up to that long, and erasures two or three times as long. A store of one window is cleaned as before.
+
+## Test
+
+`LargeStoreTest`. Its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out. No test covers the rule about an older claim's packs across windows.
