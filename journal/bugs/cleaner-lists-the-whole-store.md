@@ -9,8 +9,8 @@ A model, by reading. Another model worked out the size, and fixed it.
 
 ## How it showed
 
-An upload or merge of over 256 KiB can leave a run and a label for the history's length. With their entries in the round's maps, those come to about 800 bytes of heap by arithmetic. A builder of 512 MB ends at about 375 MB in use, so
-some 400,000 would end even an idle one, at every start. That is five a second for a day, or 100 GB, and no limit forbids it.
+An upload or merge of over 256 KiB can leave a run and a label for the history's length. With their entries in the round's maps, those come to 734 bytes of heap, as measured on a copy of those maps with 200,000 owners. A builder of 512 MB ends at about 375 MB in use, so
+some 480,000 would end even an idle one, at every start. That is under six a second for a day, or 125 GB, and no limit forbids it. No cluster was run at that size.
 
 ## Cause
 
@@ -32,4 +32,6 @@ A pass takes a round for each window, so a builder of 512 MB needs 25 minutes fo
 
 ## Test
 
-`LargeStoreTest`. Its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out. No test covers the rule about an older claim's packs across windows.
+The simulation's stories with a small cache have windows of 64 objects. With 8, as a trial, three of them broke no rule but had garbage left at their deadline, and passed when given longer.
+
+`LargeStoreTest`: its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out. No test covers the rule about an older claim's packs across windows.
