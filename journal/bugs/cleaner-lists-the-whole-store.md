@@ -35,3 +35,5 @@ A pass takes a round for each window, so a builder of 512 MB needs 25 minutes fo
 The simulation's stories with a small cache have windows of 64 objects. With 8, as a trial, three of them broke no rule but had garbage left at their deadline, and passed when given longer.
 
 `LargeStoreTest`: its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out. No test covers the rule about an older claim's packs across windows.
+
+On a cluster with windows of 256 objects, 350 of 700 tables were dropped, and the other 350 then exported whole.
