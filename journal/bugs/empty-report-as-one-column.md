@@ -21,12 +21,11 @@ Dry runs read other short reports so too: with a title of 12 rows and no blank r
 The title may have any length within the 32 rows that are judged, and the header may start with a number or a date. Where no rows vouch for a header, it is in doubt if the file has under
 32 rows, and it has a tab or is all names, below a blank row or among lines with spaces. The refusal names `skip_lines=` and `delimiter=`.
 
-Doubting every row with a separator would refuse lists of user agents or patterns, which the docs accept. So two forms still read as a list, since a list may look just so: a title of 32 rows or more,
-and single words around a line such as `a;b`, with no blank row above it.
+That refused too many lists, and [was narrowed](lists-taken-for-reports.md). [Some reports](report-like-a-list.md) still read as a list.
 
 ## Cost
 
-A list of under 32 rows with an unquoted tab, or in which a value such as `b;c` follows a blank line or stands among values with spaces, needs `skip_lines=0` or `delimiter=comma`.
+A short list for a new table needs `skip_lines=0` if a value such as `b;c` follows a blank line, or is near both ends and has a tab or stands among values with spaces.
 A test that read such a list unasked now passes `skip_lines=0`.
 
 ## Test

@@ -67,6 +67,32 @@ class UploadTest {
     }
 
     @Test
+    void aListThatMayBeAReportIsInDoubtUnlessItsTableHasJustThatColumn() throws Exception {
+        String accounts = IntStream.range(0, ROWS)
+                .mapToObj(row -> "github|octocat" + row + "\n")
+                .collect(Collectors.joining("", "Account\nalice\n", ""));
+        almanac.write("accounts.csv", accounts);
+        almanac.write("logins.csv", accounts.replace("Account", "login"));
+        List<String> ways = List.of("whole %s.csv", "parts %s.csv --part-size 1");
+        for (String way : ways) {
+            String upload = "upload acme/accounts-" + way;
+            assertThat(almanac.run(upload.formatted("accounts"))
+                            .expect(Exit.REFUSED)
+                            .err())
+                    .containsPattern("skip.lines.2.*skip.lines.0");
+            almanac.write("first.csv", "account\nbob\n");
+            almanac.ok(upload.formatted("first"));
+            assertThat(almanac.run(upload.formatted("logins"))
+                            .expect(Exit.REFUSED)
+                            .err())
+                    .contains("title");
+            JsonNode result =
+                    almanac.ok(upload.formatted("accounts") + " --json").json();
+            assertThat(result.required("rows").asLong()).isEqualTo(ROWS + 1);
+        }
+    }
+
+    @Test
     void aGzippedPipeInUtf16ArrivesWhole() throws Exception {
         Files.writeString(almanac.home().resolve("excel.csv"), FILE, StandardCharsets.UTF_16);
         JsonNode result = almanac.ok("upload acme/piped - --part-size 1 --json < <(gzip -1 < excel.csv)")

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,8 @@ final class Splitter implements AutoCloseable {
     private volatile double expansion = 1;
 
     /** Reads as far as the header. A flaw that is found here is an {@code AlmanacException} or a {@code CsvFault}. */
-    Splitter(InputStream source, Dialect dialect, int partBytes) throws IOException {
+    Splitter(InputStream source, Dialect dialect, int partBytes, Supplier<List<String>> tableColumns)
+            throws IOException {
         this.source = source;
         this.partBytes = partBytes;
         this.readBytes = Math.min(partBytes, LARGEST_READ_BYTES);
@@ -46,6 +48,8 @@ final class Splitter implements AutoCloseable {
         while (found == null) {
             found = search.add(read(), text.ended());
         }
+        // The parts state their layout, so the server will have no doubt about them.
+        var _ = found.namesFor(tableColumns, 1);
         this.header = found;
         this.top = found.topOfPart().getBytes(UTF_8);
         this.cutter = new RecordCutter(found);

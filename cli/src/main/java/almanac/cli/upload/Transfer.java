@@ -166,7 +166,16 @@ final class Transfer implements InParts {
 
     private Splitter split(Source source) throws IOException {
         Dialect dialect = CsvRequest.dialect(query, source.compression());
-        return new Splitter(source.stream(), dialect, pace.partBytes());
+        return new Splitter(source.stream(), dialect, pace.partBytes(), this::tableColumns);
+    }
+
+    private List<String> tableColumns() {
+        try {
+            return table.info().columns();
+        } catch (RefusedException _) {
+            // A new table, or a token that may not read it.
+            return List.of();
+        }
     }
 
     private static Failure refusal(String code, String message) {

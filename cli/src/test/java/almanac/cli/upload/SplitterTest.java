@@ -97,7 +97,8 @@ class SplitterTest {
         byte[] file = ("k,v\n" + "a,1\n".repeat(30_000) + "# \377\nb,2\n").getBytes(ISO_8859_1);
         Dialect dialect = CsvRequest.dialect(Map.of("comment", "#", "charset", "shift_jis"), Encoding.Compression.NONE);
         assertThatThrownBy(() -> {
-                    try (Splitter splitter = new Splitter(new ByteArrayInputStream(file), dialect, PART_BYTES)) {
+                    try (Splitter splitter =
+                            new Splitter(new ByteArrayInputStream(file), dialect, PART_BYTES, List::of)) {
                         while (splitter.next() != null) {}
                     }
                 })
@@ -121,7 +122,8 @@ class SplitterTest {
                         null,
                         CsvLayout.UNSTATED,
                         false),
-                PART_BYTES);
+                PART_BYTES,
+                List::of);
     }
 
     private static ObjectNode error(int part, long line) {

@@ -38,8 +38,13 @@ public interface RowParser {
 
     /** A file whose header has been read. Call one of {@code read} and {@code skip}, or neither, and then close it. */
     interface Source extends AutoCloseable {
-        /** The column names: stripped of spaces, none empty, and no two alike under {@link Schema#fold}. */
+        /** The column names: stripped of spaces, none empty, and no two alike under {@link Schema#fold}. Throws if they may be a title. */
         List<String> header();
+
+        /** The same, but a name that is the table's only column is no title. A new table has no columns. */
+        default List<String> headerFor(Supplier<List<String>> tableColumns) {
+            return header();
+        }
 
         /**
          * Reads the rows into the schema's order. The schema has exactly the header's columns, in any order or case. Each

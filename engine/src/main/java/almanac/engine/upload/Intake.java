@@ -43,12 +43,11 @@ final class Intake implements AutoCloseable {
 
     /** An export that comes back as edits names the table's columns, though it may spell them with a spreadsheet's apostrophes. */
     List<String> header(Upload upload) {
-        List<String> header = node.await(source()).header();
+        List<String> header = node.await(source()).headerFor(() -> tableColumns(upload));
         if (!upload.options().asEdits()) {
             return header;
         }
-        Table table = node.table(upload.table());
-        List<String> columns = table.exists() ? table.schema().columns() : List.of();
+        List<String> columns = tableColumns(upload);
         List<String> names = new ArrayList<>(header);
         for (String column : columns) {
             boolean runsOn = column.equals(columns.getFirst());
@@ -62,6 +61,11 @@ final class Intake implements AutoCloseable {
             }
         }
         return names;
+    }
+
+    private List<String> tableColumns(Upload upload) {
+        Table table = node.table(upload.table());
+        return table.exists() ? table.schema().columns() : List.of();
     }
 
     <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {

@@ -115,8 +115,31 @@ public final class HeaderSearch {
                     .because("The file is empty. Its first line must name the columns.")
                     .with("part", part);
         }
-        int index = guesses() ? Preamble.findHeader(rows, separatorKnown) : 0;
-        TopRow row = rows.get(index);
+        int index;
+        try {
+            index = guesses() ? Preamble.findHeader(rows, separatorKnown) : 0;
+            if (guesses() && index == 0 && syntax.comment().isEmpty()) {
+                Preamble.refuseWideTitle(rows);
+            }
+        } catch (CsvFault doubt) {
+            return readAsList(top, rows.getFirst(), doubt);
+        }
+        return headerOf(top, rows.get(index), null);
+    }
+
+    /** What may be a title may as well name a single column. The file's table settles that, in {@link Header#namesFor}. */
+    private @Nullable Header readAsList(Top top, TopRow first, CsvFault doubt) {
+        if (first.filled() > 1) {
+            throw doubt;
+        }
+        try {
+            return headerOf(top, first, doubt);
+        } catch (CsvFault _) {
+            throw doubt;
+        }
+    }
+
+    private @Nullable Header headerOf(Top top, TopRow row, @Nullable CsvFault doubt) {
         byte separator = row.separators().isEmpty() ? (byte) possible.charAt(0) : row.separator();
         Top body = top.from(row.nextLine());
         List<TopRow> below = body.sample(syntax, Character.toString(separator), mayWait);
@@ -124,9 +147,6 @@ public final class HeaderSearch {
             return null;
         }
         refuseLostLineBreaks(top, row);
-        if (guesses() && index == 0 && syntax.comment().isEmpty()) {
-            Preamble.refuseWideTitle(rows);
-        }
         requireOneSeparator(row, row.separators());
         List<Cell> cells = row.checkedCells(separator);
         boolean underlined = !below.isEmpty()
@@ -143,7 +163,8 @@ public final class HeaderSearch {
         List<String> names = ColumnNames.of(row, cells, dialect.mostColumns());
         ReportLines report = new ReportLines(row, names, underline, hasHint, layout.skipReportLines());
         rowsStart = body.text().from();
-        return new Header(names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample));
+        return new Header(
+                names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample), doubt);
     }
 
     private @Nullable Header supplyHeader(Top top, List<TopRow> rows, List<String> names) {
@@ -156,7 +177,7 @@ public final class HeaderSearch {
         Sample sample = new Sample(row, row.cells(separator), below, separator);
         ReportLines report = new ReportLines(row, names, "", hasHint, layout.skipReportLines());
         rowsStart = top.text().from();
-        return new Header(names, names.size(), separator, 0, top.line(), syntax, report, padding(sample));
+        return new Header(names, names.size(), separator, 0, top.line(), syntax, report, padding(sample), null);
     }
 
     /** The one that gives the row a cell for each column. */

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 final class Preamble {
     private static final Pattern COMMENT = Pattern.compile("#|(//|--|[;!%])(?=\\s|$)");
     private static final int TITLE_ROWS = 10;
+    private static final int CLOSING_ROWS = 2;
 
     private Preamble() {}
 
@@ -80,30 +81,40 @@ final class Preamble {
             }
             throw doubtfulTitle(rows, wide);
         }
+        boolean seenWhole = sample.size() < Top.SAMPLE_ROWS;
+        // The last few rows of a sample say nothing about the many that follow.
+        int fewestBelow = seenWhole || wide <= TITLE_ROWS ? 1 : TITLE_ROWS;
         for (int at = wide; at < rows.size(); at++) {
-            boolean mayEndTitle = followsBlank(rows, at) || (at == wide && at + 1 < rows.size());
+            boolean mayEndTitle = followsBlank(rows, at) || (at == wide && at + fewestBelow < rows.size());
             if (mayEndTitle && standsAboveRows(rows, at)) {
                 throw doubtfulTitle(rows, at);
             }
         }
-        if (sample.size() < Top.SAMPLE_ROWS) {
+        if (seenWhole) {
             refuseReportOfFewRows(rows);
         }
         return 0;
     }
 
     /**
-     * Such a header has no rows to vouch for it. But in a short file, cells between tabs, and names below a blank row or among
-     * lines of prose, are as likely a header as a list's value.
+     * Such a header has no rows to vouch for it. But in a short file, names are as likely a header as a list's value if they
+     * follow a blank row, or have only a title and a few closing lines around them, and tabs or lines of prose.
      */
     private static void refuseReportOfFewRows(List<TopRow> rows) {
         boolean prose = rows.stream()
                 .anyMatch(row -> row.filled() == 1 && row.content().strip().contains(" "));
         List<Integer> headers = IntStream.range(1, rows.size())
                 .filter(at -> rows.get(at).filled() > 1)
-                .filter(at -> rows.get(at).separator() == '\t'
-                        || ((prose || followsBlank(rows, at))
-                                && filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)))
+                .filter(at -> followsBlank(rows, at)
+                        ? filledCells(rows.get(at)).allMatch(Preamble::mayNameColumn)
+                        : at <= TITLE_ROWS
+                                && rows.stream()
+                                                .skip(at)
+                                                .filter(row -> row.filled() == 1)
+                                                .count()
+                                        <= CLOSING_ROWS
+                                && (prose || rows.get(at).separator() == '\t')
+                                && rows.get(at).cells().stream().allMatch(Preamble::mayNameColumn))
                 .boxed()
                 .toList();
         if (!headers.isEmpty()) {
@@ -121,8 +132,11 @@ final class Preamble {
         return candidate.fault(
                 "this row has several cells, but line " + rows.getFirst().line()
                         + " has one. If that is a title, pass skip_lines=" + (candidate.line() - 1)
-                        + ". If the file has a single column, quote its values or name a separator that they lack, such as"
-                        + " delimiter=" + (candidate.separators().contains(",") ? "tab." : "comma."));
+                        + ". If it names the file's single column, pass skip_lines="
+                        + (rows.getFirst().line() - 1)
+                        + (candidate.separators().contains(",")
+                                ? ", and quote its values or name a separator that they lack, such as delimiter=tab."
+                                : " or delimiter=comma."));
     }
 
     /** Whether the row has several cells that start with a name, and at least half of the rows below it have its separator. */

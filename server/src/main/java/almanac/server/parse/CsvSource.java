@@ -80,7 +80,12 @@ final class CsvSource implements RowParser.Source {
 
     @Override
     public List<String> header() {
-        return requireNonNull(header).names();
+        return headerFor(List::of);
+    }
+
+    @Override
+    public List<String> headerFor(Supplier<List<String>> tableColumns) {
+        return requireNonNull(header).namesFor(tableColumns, part);
     }
 
     @Override

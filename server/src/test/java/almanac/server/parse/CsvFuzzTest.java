@@ -228,7 +228,7 @@ class CsvFuzzTest {
     private Object outcome(byte[] file, Dialect dialect, IntSupplier pieceBytes) {
         try {
             return Uploads.table(parser, Uploads.body(file, pieceBytes), dialect, Duplicates.LAST);
-        } catch (CompletionException e) {
+        } catch (CompletionException | AlmanacException e) {
             if (AlmanacException.unwrap(e) instanceof AlmanacException refusal) {
                 return refusal.problem().details().getOrDefault("line", refusal.code());
             }

@@ -18,6 +18,7 @@ import almanac.reference.KnownBug;
 import almanac.server.csv.CsvExport;
 import almanac.server.http.CsvRequest;
 import almanac.server.parse.Uploads.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -363,7 +364,7 @@ class CsvLayoutsTest {
                 arguments("Price list\nNorth|South\n\nsku,price\nEnd of report\nPrinted today\n", 3),
                 arguments("Prices\n\n2024,2025\n1,2\nEnd\n", 2),
                 arguments("Prices\n".repeat(12) + "sku,price\n" + "a,1\n".repeat(40), 12),
-                arguments("Prices\n".repeat(30) + "sku,price\n" + "a,1\n".repeat(40), 30),
+                arguments("Prices\n".repeat(21) + "sku,price\n" + "a,1\n".repeat(40), 21),
                 arguments("Prices\n".repeat(31) + "\nsku,price\n" + "a,1\n".repeat(40), 32));
     }
 
@@ -385,6 +386,36 @@ class CsvLayoutsTest {
         assertThat(read(("full name\na\tz\n\nb;c\n" + rest).getBytes(UTF_8), "", 9)
                         .rows())
                 .hasSize(42);
+    }
+
+    @Test
+    void fewValuesWithASeparatorPutNoListInDoubt() {
+        assertReads("message\ndisk full\ntimed out; retrying\n", "", "message/disk full/timed out; retrying");
+        assertReads("page\nHome page\nPricing | Acme\n", "", "page/Home page/Pricing | Acme");
+        assertReads("name\nred cup\tx\nc\nb\na\n", "", "name/a/b/c/red cup\tx");
+        for (int above = 11; above < 40; above++) {
+            List<String> values = new ArrayList<>(
+                    IntStream.range(0, 50).mapToObj(row -> "user" + row).toList());
+            values.addAll(above, List.of("auth0|5f7c8ec7", "github|octocat"));
+            byte[] file = ("account\n" + String.join("\n", values) + "\n").getBytes(UTF_8);
+            assertThat(read(file, "", 9).rows().keySet()).containsExactlyInAnyOrderElementsOf(values);
+        }
+    }
+
+    static Stream<String> reportsThatLookLikeLists() {
+        return Stream.of(
+                "Prices\n".repeat(22) + "sku;price\n" + "a;1\n".repeat(40),
+                "Prices\n".repeat(32) + "\nsku;price\n" + "a;1\n".repeat(40),
+                "Prices\nsku;price\nEnd\n",
+                "Price list\nsku | price\nEnd of report\n",
+                "Staff\n\nname\nalice\nbob\n");
+    }
+
+    @ParameterizedTest
+    @KnownBug("report-like-a-list")
+    @MethodSource("reportsThatLookLikeLists")
+    void titleOfAReportThatLooksLikeAListIsInDoubt(String file) {
+        assertThat(refusal(() -> read(file.getBytes(UTF_8), "", 9))).hasMessageContaining("skip_lines=");
     }
 
     @Test
