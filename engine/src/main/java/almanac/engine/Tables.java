@@ -97,8 +97,8 @@ public final class Tables {
         return new KeyedWrites(node, writes::send).refuseUnread(name, caller, limit);
     }
 
-    /** Any thread, on which the edits are also checked and hashed. A refusal is thrown, or fails the future. */
-    public CompletableFuture<Edited> edit(TableName name, Caller caller, List<Edit> edits) {
+    /** Any thread, on which the edits are also checked and hashed. A refusal is thrown, or fails the future. {@code held} is what the caller has charged for them. */
+    public CompletableFuture<Edited> edit(TableName name, Caller caller, List<Edit> edits, Charge held) {
         if (edits.isEmpty()) {
             throw ErrorCode.INVALID_REQUEST.because("A batch needs at least one edit.");
         }
@@ -107,7 +107,7 @@ public final class Tables {
         }
         rates.chargeEdits(name.tenant(), edits.size());
         Request request = Request.of(caller, new Content("edit", edits));
-        return writes.submit(name, new Operation.EditRows(request, edits))
+        return writes.submit(name, new Operation.EditRows(request, edits), held)
                 .thenApply(decided -> new Edited(decided.version(), decided.committer()));
     }
 

@@ -34,6 +34,8 @@ public final class Budget {
     private static final int TURNS_PER_TENANT = 4;
     /** This part of the budget is for light work alone. */
     private static final int RESERVED_PART = 16;
+    /** Even a lone request has small charges around it, for its connection, its head and its slot. They fit in this part. */
+    private static final int SURROUNDING_PART = 64;
 
     private final Scheduler scheduler;
     private final String node;
@@ -67,7 +69,12 @@ public final class Budget {
 
     /** A charge of nothing yet. Whatever isn't one tenant's goes under a name that no tenant can have. */
     public Charge open(String tenant) {
-        return new Charge(this, tenant);
+        return openBeside(tenant, 0);
+    }
+
+    /** For a request that holds so many bytes under other charges. They are its own, so it must not wait for them. */
+    public Charge openBeside(String tenant, long heldBytes) {
+        return new Charge(this, tenant, heldBytes);
     }
 
     /** Throws 429 unless there is room now. */
@@ -117,9 +124,9 @@ public final class Budget {
         return failure.code() == ErrorCode.TOO_MANY_REQUESTS;
     }
 
-    /** {@code own} is what the asking work holds already. */
-    boolean tryTake(String tenant, long own, long amount) {
-        long others = held.getOrDefault(tenant, 0L) - own;
+    /** {@code own} is what the asking charge holds already, and {@code beside} what its request holds under others. */
+    boolean tryTake(String tenant, long own, long beside, long amount) {
+        long others = Math.max(0, held.getOrDefault(tenant, 0L) - own - beside);
         boolean light = own + amount <= Limits.LIGHT_BYTES;
         long leastLeft = light ? others / 2 : Math.max(others, bytes / RESERVED_PART);
         for (long was = free.get(); was - amount >= leastLeft; was = free.get()) {
@@ -145,14 +152,27 @@ public final class Budget {
 
     /** Throws 413 if even an idle node has no room for work of this size, since trying again would never help. */
     void requireEverFits(long amount) {
-        long most = bytes - bytes / RESERVED_PART;
-        if (amount > most) {
-            throw NodeLimit.exceeded(
-                    most,
-                    "This request needs " + Math.ceilDiv(amount, 1 << 20)
-                            + " MiB of memory, and node " + node + " has " + (most >> 20)
-                            + " for one. Split it into several, or ask the operator for a larger heap.");
+        if (amount > mostForOne()) {
+            throw tooLarge(amount);
         }
+    }
+
+    /** For a request that needs so much in all and has found no room: 413 if it might find none on an idle node either. */
+    AlmanacException refusalOf(long amount) {
+        long surrounded = amount + bytes / SURROUNDING_PART;
+        return surrounded > mostForOne() ? tooLarge(surrounded) : refusal();
+    }
+
+    private long mostForOne() {
+        return bytes - bytes / RESERVED_PART;
+    }
+
+    private AlmanacException tooLarge(long amount) {
+        return NodeLimit.exceeded(
+                mostForOne(),
+                "This request needs " + Math.ceilDiv(amount, 1 << 20)
+                        + " MiB of memory, and node " + node + " has " + (mostForOne() >> 20)
+                        + " for one. Split it into several, or ask the operator for a larger heap.");
     }
 
     boolean awaitRoom(Charge charge, long amount) {

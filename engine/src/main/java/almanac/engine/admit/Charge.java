@@ -4,6 +4,8 @@ import almanac.engine.AlmanacException;
 import almanac.engine.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that one piece of work holds of a {@link Budget}, until it is closed. After that it holds nothing and gets
@@ -14,9 +16,11 @@ public final class Charge implements AutoCloseable {
 
     private final Budget budget;
     private final String tenant;
+    private final long besideBytes;
     private final AtomicLong bytes = new AtomicLong();
 
-    Charge(Budget budget, String tenant) {
+    Charge(Budget budget, String tenant, long besideBytes) {
+        this.besideBytes = besideBytes;
         this.budget = budget;
         this.tenant = tenant;
     }
@@ -30,14 +34,13 @@ public final class Charge implements AutoCloseable {
     }
 
     public boolean tryAdd(long amount) {
-        return budget.tryTake(tenant, bytes(), amount) && keep(amount);
+        return budget.tryTake(tenant, bytes(), besideBytes, amount) && keep(amount);
     }
 
     /** Throws 429 unless there is room now. */
     public void add(long amount) {
         if (!tryAdd(amount)) {
-            budget.requireEverFits(bytes() + amount);
-            throw budget.refusal();
+            throw refusalOf(amount);
         }
     }
 
@@ -45,7 +48,7 @@ public final class Charge implements AutoCloseable {
     public void await(long amount) {
         budget.requireEverFits(bytes() + amount);
         if (!budget.awaitRoom(this, amount)) {
-            throw budget.refusal();
+            throw refusalOf(amount);
         }
     }
 
@@ -74,15 +77,32 @@ public final class Charge implements AutoCloseable {
         force(-amount);
     }
 
+    /** Holds nothing while work runs that takes a charge of its own for the same memory. */
+    public <T extends @Nullable Object> T handOver(Supplier<T> work) {
+        long held = bytes();
+        giveBack(held);
+        try {
+            return work.get();
+        } finally {
+            force(held);
+        }
+    }
+
     /** Closes it, but what it holds now stays counted until the work has ended. */
     public void keepUntil(CompletableFuture<?> work) {
-        long held = Math.max(0, bytes.getAndSet(CLOSED));
+        long held = end();
         work.whenComplete((_, _) -> budget.take(tenant, -held));
     }
 
     @Override
     public void close() {
-        budget.take(tenant, -Math.max(0, bytes.getAndSet(CLOSED)));
+        budget.take(tenant, -end());
+    }
+
+    /** What it held. That is less than nothing if two threads gave back the same bytes, and the budget gets that right too. */
+    private long end() {
+        long held = bytes.getAndSet(CLOSED);
+        return held == CLOSED ? 0 : held;
     }
 
     boolean isClosed() {
@@ -91,6 +111,10 @@ public final class Charge implements AutoCloseable {
 
     AlmanacException refusal() {
         return budget.refusal();
+    }
+
+    AlmanacException refusalOf(long amount) {
+        return budget.refusalOf(besideBytes + bytes() + amount);
     }
 
     private boolean keep(long taken) {

@@ -76,7 +76,7 @@ public final class Portions {
             long cost = (long) COPIES * bytes;
             if (refused || (all > PORTION_BYTES && !isLastResort) || !charge.tryAdd(cost)) {
                 refused = true;
-                throw charge.refusal();
+                throw isLastResort ? charge.refusalOf(cost) : charge.refusal();
             }
             if (charged.addAndGet(cost) < 0) {
                 charge.giveBack(cost);

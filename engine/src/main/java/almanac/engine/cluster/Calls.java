@@ -46,10 +46,15 @@ public final class Calls {
         }
     };
 
-    private record Handler<C extends Call<R>, R>(Class<C> type, Function<C, CompletableFuture<R>> begin) {
-        CompletableFuture<R> handle(Object call) {
+    /** The message stays in memory until it is answered. A call from this node has none. */
+    public interface Begin<C, R> {
+        CompletableFuture<R> with(C call, int messageBytes);
+    }
+
+    private record Handler<C extends Call<R>, R>(Class<C> type, Begin<C, R> begin) {
+        CompletableFuture<R> handle(Object call, int messageBytes) {
             try {
-                return begin.apply(type.cast(call));
+                return begin.with(type.cast(call), messageBytes);
             } catch (RuntimeException e) {
                 return CompletableFuture.failedFuture(e);
             }
@@ -79,6 +84,11 @@ public final class Calls {
 
     /** For calls so frequent that a task each would count. {@code begin} runs in the caller's task, and must not wait. */
     public <C extends Call<R>, R> void answerLater(Class<C> type, Function<C, CompletableFuture<R>> begin) {
+        answerBySize(type, (call, _) -> begin.apply(call));
+    }
+
+    /** As {@link #answerLater}, for a handler that counts its memory. */
+    public <C extends Call<R>, R> void answerBySize(Class<C> type, Begin<C, R> begin) {
         Handler<?, ?> former = handlers.put(TAGS.get(type), new Handler<>(type, begin));
         if (former != null && !former.type().equals(type)) {
             throw new IllegalArgumentException(
@@ -92,7 +102,7 @@ public final class Calls {
         if (node.equals(self)) {
             Handler<?, ?> handler = handlers.get(name);
             CompletableFuture<?> reply =
-                    handler == null ? CompletableFuture.failedFuture(unanswered(name)) : handler.handle(call);
+                    handler == null ? CompletableFuture.failedFuture(unanswered(name)) : handler.handle(call, 0);
             return reply.thenApply(value -> call.replyType().cast(sent(value)));
         }
         return send(node, new Encoder(), call, timeoutMillis);
@@ -139,7 +149,7 @@ public final class Calls {
         Supplier<Object> decode = () -> Cbor.decode(message, in.position(), handler.type());
         Object light = message.length > Limits.LIGHT_BYTES ? null : decode.get();
         return scheduler
-                .spawn(() -> handler.handle(light != null ? light : codeHeavy(decode))
+                .spawn(() -> handler.handle(light != null ? light : codeHeavy(decode), message.length)
                         .handle((value, failure) -> failure == null
                                 ? code(isHeavy(value), () -> reply(true, value)).whenComplete((_, _) -> sent(value))
                                 : code(

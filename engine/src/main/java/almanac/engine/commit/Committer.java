@@ -53,7 +53,7 @@ public final class Committer {
     public void start() {
         packs.start();
         allowances.start();
-        node.calls().answerLater(Write.class, this::write);
+        node.calls().answerBySize(Write.class, this::write);
     }
 
     /** How many runs the tables that this node writes have beyond what their merges should leave. */
@@ -62,9 +62,9 @@ public final class Committer {
     }
 
     /** Edits that this node could never hold are refused as their key's outcome, since another may have or get them too. */
-    private CompletableFuture<Outcome> write(Write write) {
+    private CompletableFuture<Outcome> write(Write write, int messageBytes) {
         if (!(write.operation() instanceof Operation.EditRows rows)) {
-            return admit(write);
+            return admit(write, messageBytes);
         }
         Request request = rows.request();
         TableName table = write.table();
@@ -73,25 +73,28 @@ public final class Committer {
             if (AlmanacException.unwrap(failure) instanceof AlmanacException e && NodeLimit.isCauseOf(e)) {
                 Outcome refused = new Outcome.Refused(e.problem());
                 return admit(
-                        new Write(table, revision, new Operation.Settle(request, refused, new Transaction().toSwap())));
+                        new Write(table, revision, new Operation.Settle(request, refused, new Transaction().toSwap())),
+                        0);
             }
             return CompletableFuture.failedFuture(failure);
         };
         try {
-            return admit(write).exceptionallyCompose(orRefuse);
+            return admit(write, messageBytes).exceptionallyCompose(orRefuse);
         } catch (AlmanacException e) {
             return orRefuse.apply(e);
         }
     }
 
-    private CompletableFuture<Outcome> admit(Write write) {
+    private CompletableFuture<Outcome> admit(Write write, int messageBytes) {
         // Outcomes and commits age from the mirror's revision, so an old mirror would have them expire early.
         if (!node.catalog().isFollowing()) {
             throw ErrorCode.UNAVAILABLE.because("Node " + node.id() + " is starting, or cut off. Try again.");
         }
-        Waiting waiting = new Waiting(write, node.nowMillis(), write.bytes(), new CompletableFuture<>());
-        Charge charge = budget.open(waiting.tenant());
-        long bytes = COPIES * waiting.bytes();
+        long writeBytes = write.bytes();
+        long bytes = COPIES * writeBytes;
+        Waiting waiting =
+                new Waiting(write, node.nowMillis(), writeBytes, bytes + messageBytes, new CompletableFuture<>());
+        Charge charge = budget.openBeside(waiting.tenant(), messageBytes);
         CompletableFuture<Outcome> outcome = waiting.outcome().whenComplete((_, _) -> charge.close());
         if (waiting.mayOvertake()) {
             // The edits that fill the tenant's share may be waiting for this very write.

@@ -298,7 +298,7 @@ final class TableWriter {
         while (dropOverdue(open)) {
             Committed before = load();
             try (Draft draft = draftOn(before);
-                    Charge charge = budget.open(name.tenant())) {
+                    Charge charge = chargeFor(open)) {
                 List<Outcome> outcomes = prepare(draft, open, charge);
                 boolean mayBeFollowed = open.getFirst().isEdit() && outcomes.size() == open.size();
                 if (!draft.hasChanges() || swapWithinQuotas(before, merged(draft, open.getFirst()), mayBeFollowed)) {
@@ -317,7 +317,7 @@ final class TableWriter {
             return;
         }
         List<Waiting> open = takeNext();
-        try (Charge charge = budget.open(name.tenant())) {
+        try (Charge charge = chargeFor(open)) {
             if (dropOverdue(open)) {
                 Draft draft = draftOn(ahead.next());
                 List<Outcome> outcomes = prepare(draft, open, charge);
@@ -339,6 +339,12 @@ final class TableWriter {
         } finally {
             open.reversed().forEach(queue::addFirst);
         }
+    }
+
+    /** For what the writes read and write again. One of several that finds no room may well find it alone. */
+    private Charge chargeFor(List<Waiting> batch) {
+        return budget.openBeside(
+                name.tenant(), batch.size() == 1 ? batch.getFirst().chargedBytes() : 0);
     }
 
     private static void answer(List<Waiting> open, List<Outcome> outcomes) {

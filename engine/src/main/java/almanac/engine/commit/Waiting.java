@@ -4,8 +4,8 @@ import almanac.engine.port.ObjectStore.Relief;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A write in a table's queue, with about the memory that it holds. */
-record Waiting(Write write, long sinceMillis, long bytes, CompletableFuture<Outcome> outcome) {
+/** A write in a table's queue, with about the memory that it holds, and all that this node has charged for it. */
+record Waiting(Write write, long sinceMillis, long bytes, long chargedBytes, CompletableFuture<Outcome> outcome) {
     /** Upkeep, drops, and the ends of uploads that are open, go on while merges are behind. Nothing new is let in, and no edits. */
     boolean mayOvertake() {
         return switch (write.operation()) {

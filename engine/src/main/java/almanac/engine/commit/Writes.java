@@ -7,12 +7,14 @@ import almanac.engine.Node;
 import almanac.engine.Problem;
 import almanac.engine.Role;
 import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
 import almanac.engine.admit.HeavyCalls;
 import almanac.engine.task.Inbox;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
@@ -41,47 +43,55 @@ public final class Writes {
 
     /** An exception leaves the outcome open. */
     public Outcome send(TableName table, Operation operation) {
-        return decide(table, operation).outcome();
+        return send(table, operation, null);
+    }
+
+    /** {@code held} is the sender's charge for the operation's memory. A committer on this node charges in its place. */
+    public Outcome send(TableName table, Operation operation, @Nullable Charge held) {
+        return decide(table, operation, held).outcome();
     }
 
     /** See {@link Decided#version}. */
     public long commit(TableName table, Operation operation) {
-        return decide(table, operation).version();
+        return decide(table, operation, null).version();
     }
 
     /** As {@link #send}, for any thread. Unless it is heavy or its first try fails, the write takes no task of its own. */
-    public CompletableFuture<Decided> submit(TableName table, Operation.EditRows edits) {
+    public CompletableFuture<Decided> submit(TableName table, Operation.EditRows edits, Charge held) {
         if (!node.catalog().hasSynced()) {
-            return node.scheduler().spawn(() -> decide(table, edits));
+            return node.scheduler().spawn(() -> decide(table, edits, held));
         }
         Write write = new Write(table, node.catalog().revision(), edits);
         long deadline = node.nowMillis() + DEADLINE_MILLIS;
         String committer = node.members().ranked(Role.COMMIT, table.toString()).getFirst();
-        if (isHeavy(write) || !node.members().isLive(committer)) {
-            return node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>()));
+        if (isHeavy(write)
+                || held.bytes() > Limits.LIGHT_BYTES
+                || !node.members().isLive(committer)) {
+            return node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>(), held));
         }
         return inbox.submit(() -> node.members().callLive(committer, write, DEADLINE_MILLIS))
                 .thenApply(outcome -> new Decided(committer, outcome))
                 .exceptionallyCompose(failure -> mayPassOn(AlmanacException.unwrap(failure), deadline)
-                        ? node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>(Set.of(committer))))
+                        ? node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>(Set.of(committer)), held))
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private Decided decide(TableName table, Operation operation) {
+    private Decided decide(TableName table, Operation operation, @Nullable Charge held) {
         if (!node.catalog().hasSynced()) {
             node.catalog().sync();
         }
         Write write = new Write(table, node.catalog().revision(), operation);
-        return decide(write, node.nowMillis() + DEADLINE_MILLIS, new HashSet<>());
+        return decide(write, node.nowMillis() + DEADLINE_MILLIS, new HashSet<>(), held);
     }
 
-    private Decided decide(Write write, long deadline, Set<String> failed) {
+    private Decided decide(Write write, long deadline, Set<String> failed, @Nullable Charge held) {
         boolean heavy = isHeavy(write);
         while (true) {
             String committer = choose(write.table(), failed);
-            Outcome outcome = heavy
+            Supplier<@Nullable Outcome> call = () -> heavy
                     ? HeavyCalls.callOrPassOn(node.members(), committer, write, DEADLINE_MILLIS)
                     : callOrPassOn(committer, write, deadline);
+            Outcome outcome = held != null && committer.equals(node.id()) ? held.handOver(call) : call.get();
             if (outcome != null) {
                 return new Decided(committer, outcome);
             }

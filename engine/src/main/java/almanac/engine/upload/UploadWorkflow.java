@@ -325,7 +325,8 @@ final class UploadWorkflow {
     private Outcome commitAsEdits(Replacement file, Charge charge) {
         ChangedExport export = ChangedExport.of(node, workshop.local(), upload, file, charge);
         if (!upload.options().dryRun()) {
-            return workshop.writes().send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest));
+            return workshop.writes()
+                    .send(upload.table(), new Operation.CommitEdits(upload, guard, export, digest), charge);
         }
         Table table = checkedTable();
         export.entries(node, upload, table, ObjectStore.Lane.BULK);

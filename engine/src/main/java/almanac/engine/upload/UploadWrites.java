@@ -3,6 +3,7 @@ package almanac.engine.upload;
 import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
+import almanac.engine.admit.Charge;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Outcome;
 import almanac.engine.commit.Writes;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a builder's uploads to each committer a quarter of a megabyte at a time, tenant by tenant. A storm of them then
@@ -58,13 +60,17 @@ final class UploadWrites {
 
     /** As {@link Writes#send}. */
     Outcome send(TableName table, Operation operation) {
+        return send(table, operation, null);
+    }
+
+    Outcome send(TableName table, Operation operation, @Nullable Charge held) {
         String committer = node.members().ranked(Role.COMMIT, table.toString()).getFirst();
         Window window = windows.computeIfAbsent(committer, _ -> new Window());
         Turn turn = new Turn(WRITE_BYTES + operation.fileBytes(), new CompletableFuture<>());
         window.waiting.computeIfAbsent(table.tenant(), _ -> new ArrayDeque<>()).add(turn);
         window.admit();
         node.await(turn.begun());
-        CompletableFuture<Outcome> outcome = node.scheduler().spawn(() -> writes.send(table, operation));
+        CompletableFuture<Outcome> outcome = node.scheduler().spawn(() -> writes.send(table, operation, held));
         node.scheduler().awaitDone(outcome, TURN_MILLIS);
         window.usedBytes -= turn.bytes();
         window.admit();

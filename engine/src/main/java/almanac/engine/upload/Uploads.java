@@ -64,6 +64,12 @@ public final class Uploads {
     }
 
     public UploadResult replace(TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding) {
+        return replace(table, caller, options, body, encoding, () -> {});
+    }
+
+    /** {@code releaseBody} is run once the file has been read, if the upload then needs room for its changed rows. */
+    public UploadResult replace(
+            TableName table, Caller caller, UploadOptions options, Body body, Encoding encoding, Runnable releaseBody) {
         Upload draft = draft(table, caller, options, encoding);
         CountedBody counted = new CountedBody(node.scheduler(), body);
         Outcome.Ended end;
@@ -72,7 +78,7 @@ public final class Uploads {
             Supplier<@Nullable SmallFile> small = () -> smallFiles.build(draft, body, encoding);
             end = attempt(draft, small, workflow -> {
                 try {
-                    return buildAndCommit(workflow, intake);
+                    return buildAndCommit(workflow, intake, releaseBody);
                 } catch (AlmanacException e) {
                     if (e.code().isRefusal()) {
                         identify(e.problem(), workflow, intake, counted);
@@ -209,7 +215,7 @@ public final class Uploads {
         return attempt(draft, () -> null, work).orThrow();
     }
 
-    private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake) {
+    private Outcome buildAndCommit(UploadWorkflow workflow, Intake intake, Runnable releaseBody) {
         Upload upload = workflow.upload();
         upload.checkOpening(node.table(upload.table()), history);
         log.checkRoom(upload.table());
@@ -218,6 +224,9 @@ public final class Uploads {
         Schema schema = upload.schemaFor(table, header);
         Received file = workflow.receive(intake, schema);
         workflow.setDigest(file.totals().digest());
+        if (upload.options().asEdits()) {
+            releaseBody.run();
+        }
         Replacement built = workflow.build(schema, List.of(file));
         return workflow.stageAndCommit(built, List.of());
     }

@@ -234,7 +234,9 @@ final class Scene {
     }
 
     static Tables.Edited edit(Engine engine, TableName table, Caller caller, List<Edit> edits) {
-        return engine.node().await(engine.tables().edit(table, caller, edits));
+        return engine.node()
+                .await(engine.tables()
+                        .edit(table, caller, edits, engine.budget().open(table.tenant())));
     }
 
     static void makeTenant(Engine engine, String tenant) {

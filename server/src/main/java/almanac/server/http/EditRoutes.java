@@ -74,7 +74,7 @@ final class EditRoutes {
 
     private CompletableFuture<Reply> save(Exchange exchange, List<Edit> edits) {
         return engine.tables()
-                .edit(exchange.table(), exchange.caller(), edits)
+                .edit(exchange.table(), exchange.caller(), edits, exchange.charge())
                 .thenApplyAsync(this::reply, exchange::onLoop);
     }
 

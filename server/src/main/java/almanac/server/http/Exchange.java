@@ -87,6 +87,11 @@ final class Exchange {
         return requireNonNull(charge);
     }
 
+    /** Once nothing of the body is in memory any more. Any thread. */
+    void releaseBody() {
+        charge().giveBack(Math.max(0, charge().bytes() - REQUEST_BYTES));
+    }
+
     /** Adds to the charge, waiting a little if there is no room. After a wait it completes on the loop. Any thread. */
     CompletableFuture<Boolean> hold(long bytes) {
         if (charge().tryAdd(bytes)) {

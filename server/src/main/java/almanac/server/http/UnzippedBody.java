@@ -32,6 +32,7 @@ final class UnzippedBody implements Body, AutoCloseable {
     private int pieceBytes;
     private long bytes;
     private boolean closed;
+    private boolean ended;
 
     UnzippedBody(Body zipped, int part, Exchange exchange) {
         this.zipped = zipped;
@@ -55,7 +56,9 @@ final class UnzippedBody implements Body, AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        zstd.close();
+        if (!ended) {
+            zstd.close();
+        }
     }
 
     private CompletableFuture<byte[]> unzipMore() {
@@ -90,8 +93,14 @@ final class UnzippedBody implements Body, AutoCloseable {
         if (closed) {
             throw StreamedBody.cut();
         }
+        if (ended) {
+            return new byte[0];
+        }
         if (input != null && input.length == 0) {
             zstd.end();
+            // Its window may no longer be charged for.
+            zstd.close();
+            ended = true;
             return input;
         }
         if (input != null) {

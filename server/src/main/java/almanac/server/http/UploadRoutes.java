@@ -118,7 +118,7 @@ final class UploadRoutes {
         Body body = CsvRequest.body(exchange, braids, 1);
         return result(exchange, () -> {
             engine.tenants().require(table.tenant());
-            return builder().uploads().replace(table, caller, options, body, encoding);
+            return builder().uploads().replace(table, caller, options, body, encoding, exchange::releaseBody);
         });
     }
 
