@@ -107,6 +107,15 @@ public record Base(long version, long replacedAt, Content content, List<Past> pa
         return content instanceof Live live ? live.presumed() : Presumptions.NONE;
     }
 
+    /** The revision at which this base was last folded, or 0. */
+    public long foldedAt() {
+        return past.stream()
+                .filter(earlier -> earlier.version() == version)
+                .mapToLong(Past::endRevision)
+                .max()
+                .orElse(0);
+    }
+
     /** Every file that it names. */
     public List<FileRef> files() {
         List<FileRef> files = new ArrayList<>(file().files());

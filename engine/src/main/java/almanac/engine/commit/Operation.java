@@ -101,6 +101,7 @@ public sealed interface Operation {
     /**
      * Ends the history, and puts a file, notes and runs that hold nothing of deleted rows in the place of the table's.
      *
+     * @param foldedAt of the base that it was made from. A later fold has given listings an order that it lacks
      * @param erased the rows that the table's file has and {@code file} lacks
      * @param mostBytesBehind of runs that the committer writes anew itself, while edits wait
      * @param guards the claim that owns their objects first
@@ -109,6 +110,7 @@ public sealed interface Operation {
     record Purge(
             Request request,
             long baseVersion,
+            long foldedAt,
             FileLayer file,
             ErasedKeys erased,
             List<Run> notes,

@@ -65,6 +65,7 @@ public final class PurgeOperations {
     /** Null if the builder has to do another round, or to start over. */
     private @Nullable Purged lastRound(Operation.Purge purge, Table table) {
         if (table.base().version() != purge.baseVersion()
+                || table.base().foldedAt() != purge.foldedAt()
                 || !purge.runs().canAdvanceTo(table.snapshot())
                 || purge.runs().bytesBehind(table.snapshot()) > purge.mostBytesBehind()
                 || !draft.guard(purge.guards())) {

@@ -137,6 +137,7 @@ public final class Purges {
                 Operation purge = new Operation.Purge(
                         request,
                         table.base().version(),
+                        table.base().foldedAt(),
                         deleted.file(),
                         deleted.erased(),
                         deleted.notes(),
@@ -152,6 +153,7 @@ public final class Purges {
             }
             Table now = node.table(name);
             if (now.base().version() != table.base().version()
+                    || now.base().foldedAt() != table.base().foldedAt()
                     || !runs.canAdvanceTo(now.snapshot())
                     || !node.catalog().holds(noOtherPurge)) {
                 break;

@@ -197,6 +197,26 @@ class ListingsAcrossPurgesTest {
     }
 
     @Test
+    void listingGoesOnThoughAFoldCommitsWhileThePurgeRuns() {
+        Scene.aged(scene -> {
+            Network.Hold fold = holdAFold(scene);
+            scene.delete("k7");
+            Network.Hold files = scene.network.holdRequests(Scene.starting("put base/"));
+            var purge = scene.front.serve(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            scene.cluster.within(60_000, "the purge writes", () -> files.count() > 0);
+            files.stop();
+            fold.release();
+            awaitFold(scene);
+            Listing listing = new Listing(scene, 10).read(1);
+
+            files.release();
+            scene.outside.await(purge);
+
+            assertThat(listing.rest()).containsExactlyInAnyOrderElementsOf(scene.rows());
+        });
+    }
+
+    @Test
     void listingGoesOnAcrossAFoldThatLeavesFewRowsAndThenAPurge() {
         Scene.aged(scene -> {
             scene.auditor.stop();
@@ -263,12 +283,17 @@ class ListingsAcrossPurgesTest {
         });
     }
 
-    private static Listing acrossAFold(Scene scene, int pagesBefore, String... deleted) {
+    private static Network.Hold holdAFold(Scene scene) {
         scene.auditor.stop();
         scene.replace("", file(ROWS, VALUE));
         Network.Hold fold = scene.network.holdRequests(Scene.starting("Fold"));
         merge(scene, IntStream.range(0, ROWS / 8));
         merge(scene, IntStream.range(ROWS / 8, ROWS / 4));
+        return fold;
+    }
+
+    private static Listing acrossAFold(Scene scene, int pagesBefore, String... deleted) {
+        Network.Hold fold = holdAFold(scene);
         Stream.of(deleted).forEach(scene::delete);
         Listing listing = new Listing(scene, 10).read(pagesBefore);
         fold.release();

@@ -20,12 +20,13 @@ public final class Leavers {
     /** By id, since cluster.json no longer has their addresses. `cluster remove` writes it before that file. */
     public static final Family<NodeConfig> FAMILY = Family.of("leaving-store/", NodeConfig.class);
 
-    /** A node that cluster.json doesn't name can't start again, so one that stays silent counts as a lost disk. */
+    /** A node that cluster.json doesn't name can't start again, so one that won't show its objects counts as a lost disk. */
     private static final long LOST_AFTER_MILLIS = 10_000;
 
     private final List<Replica> probed = new CopyOnWriteArrayList<>();
     private final Function<Replica, PeerFollower> follow;
     private volatile List<PeerFollower> followers = List.of();
+    private int turn;
 
     Leavers(Line probes, Function<Replica, PeerFollower> follow) {
         this.follow = follow;
@@ -57,10 +58,12 @@ public final class Leavers {
         return followers.stream().filter(follower -> follower.silentMillis() < LOST_AFTER_MILLIS);
     }
 
-    /** Blocks, and is called again and again by one thread. */
+    /** Tries the next in turn, also one that counts as lost. Blocks, and is called again and again by one thread. */
     void catchUp() throws IOException {
-        for (PeerFollower follower : followers().toList()) {
-            follower.catchUp();
+        List<PeerFollower> all = followers;
+        if (!all.isEmpty()) {
+            turn = (turn + 1) % all.size();
+            all.get(turn).catchUp();
         }
     }
 }

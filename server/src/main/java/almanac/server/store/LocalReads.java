@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -161,16 +162,25 @@ final class LocalReads {
                 // Otherwise it was moved or deleted under the read.
                 if (catalog.isCurrent(stored)) {
                     report(stored, e);
-                    if (e instanceof AccessDeniedException) {
+                    boolean isAway = e instanceof AccessDeniedException || isFolderAway(stored, e);
+                    if (isAway) {
                         // However long that lasts, it says nothing of the bytes.
                         unreadable.put(stored, 0L);
                     }
-                    boolean inDoubt = mayPass(e) && unreadable.computeIfAbsent(stored, _ -> 0L) < ROUNDS_OF_DOUBT;
+                    boolean inDoubt =
+                            isAway || (mayPass(e) && unreadable.computeIfAbsent(stored, _ -> 0L) < ROUNDS_OF_DOUBT);
                     return new Wire.Answer(inDoubt ? Wire.Found.UNREADABLE : Wire.Found.CORRUPT, NOTHING);
                 }
             }
         }
         return new Wire.Answer(Wire.Found.NO, NOTHING);
+    }
+
+    /** A file is gone only if its folder is there without it, and not while their volume is unmounted. */
+    private static boolean isFolderAway(Stored stored, Exception failure) {
+        return failure instanceof NoSuchFileException
+                && stored instanceof Stored.InFile file
+                && !(Files.isDirectory(file.path().resolveSibling(".")) && Files.notExists(file.path()));
     }
 
     private static Wire.Answer readPatiently(Stored stored, Reading reading) throws IOException {

@@ -25,7 +25,7 @@ final class PeerFollower {
     /** A pass from the start picks up what was passed over: corrupt at the peer then, or just deleted here. */
     private static final long FULL_PASS_NANOS = TimeUnit.MINUTES.toNanos(30);
 
-    private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long ANSWER_MILLIS = 1000;
 
     /**
      * A pass that has reached the peer's last object.
@@ -170,12 +170,14 @@ final class PeerFollower {
 
     /** Whether this node can't tell what it lacks of the peer's objects. */
     boolean isCutOff() {
-        Long asked = askedNanos;
-        return peer.isSuspect() || (asked != null && System.nanoTime() - asked > ANSWER_NANOS);
+        return peer.isSuspect() || silentMillis() > ANSWER_MILLIS;
     }
 
+    /** For how long the peer has left probes, or calls for a page, without an answer. */
     long silentMillis() {
-        return peer.silentMillis();
+        Long asked = askedNanos;
+        return Math.max(
+                peer.silentMillis(), asked == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - asked));
     }
 
     String peerId() {

@@ -7,6 +7,7 @@ import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
 import almanac.engine.port.StoreNodes;
+import almanac.server.config.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,30 @@ class ChangingListTest {
                     .hasCauseInstanceOf(MissingObjectException.class);
             recorded.complete(true);
             early.join();
+        }
+    }
+
+    @Test
+    void leaverThatAnswersProbesAndNothingElseIsGivenUp(@TempDir Path folder) {
+        try (StoreCluster cluster = new StoreCluster(folder, 2, Map.of()).startAll()) {
+            NodeConfig leaver = cluster.config().nodes().getLast();
+            NodeConfig withoutBulkLane = new NodeConfig(
+                    leaver.id(),
+                    leaver.roles(),
+                    leaver.url(),
+                    leaver.dir(),
+                    null,
+                    leaver.storePort(),
+                    StoreCluster.freePort(),
+                    null,
+                    null);
+            cluster.stop(0);
+            cluster.startAlone(0);
+
+            cluster.node(0).heedLeavers(List.of(withoutBulkLane));
+
+            assertThat(cluster.node(0).isReady()).isFalse();
+            StoreCluster.await("the leaver counts as lost", cluster.node(0)::isReady);
         }
     }
 

@@ -29,7 +29,7 @@ class ReadErrorsTest {
         ByteBuffer prefix = ByteBuffer.allocate(1000).put(Seal.prefixOf("object", content, 1));
         byte[] sealed = new byte[prefix.put(content).position()];
         prefix.get(0, sealed);
-        object = Files.write(folder.resolve("object"), sealed);
+        object = Files.write(Files.createDirectory(folder.resolve("large")).resolve("object"), sealed);
         another = Files.writeString(folder.resolve("another"), "x");
         Catalog catalog = new Catalog();
         catalog.add(new Stored.InFile(Seal.verified("object", ByteBuffer.wrap(sealed)), object), _ -> true);
@@ -47,6 +47,19 @@ class ReadErrorsTest {
         Files.writeString(another, "x");
         assertThat(foundAfter(59)).isEqualTo(Wire.Found.UNREADABLE);
         assertThat(foundAfter(1)).isEqualTo(Wire.Found.CORRUPT);
+    }
+
+    @Test
+    void mountThatIsAwayProvesNoLoss() throws IOException {
+        Path away = Files.move(folder.resolve("large"), folder.resolve("away"));
+        Files.delete(another);
+        assertThat(found()).isEqualTo(Wire.Found.UNREADABLE);
+        assertThat(foundAfter(200)).isEqualTo(Wire.Found.UNREADABLE);
+
+        Files.move(away, folder.resolve("large"));
+        assertThat(found()).isEqualTo(Wire.Found.YES);
+        Files.delete(object);
+        assertThat(found()).isEqualTo(Wire.Found.CORRUPT);
     }
 
     @Test
