@@ -1,8 +1,13 @@
 package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.cli.cluster.Folders;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
+import almanac.server.store.Leavers;
+import java.nio.file.Files;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Membership;
 import almanac.cli.cluster.Ports;
@@ -19,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One fault while a running store node is removed. It strikes when the first of the others is down for its restart. */
+/** Faults around a change of four store nodes. */
 class StoreRemovalTest {
     private static final int TABLES = 24;
 
@@ -59,6 +64,44 @@ class StoreRemovalTest {
         removeWhile(() -> before.kill("store-4"));
     }
 
+    @Test
+    void finishingAnInterruptedRemovalEndsTheWaitForItsNode() throws Exception {
+        LocalCluster before = cluster();
+        try {
+            assertThatThrownBy(() -> removeWhile(() -> {
+                        throw new InterruptedException();
+                    }))
+                    .hasCauseInstanceOf(InterruptedException.class);
+
+            almanac.ok("cluster restart --changed --dir data");
+
+            ClusterConfig config = cluster().config();
+            try (OperatorMap map = new OperatorMap(config, PeerNetwork.forOperator(config))) {
+                assertThat(map.read().of(Leavers.FAMILY)).isEmpty();
+            }
+        } finally {
+            before.kill("store-4");
+        }
+    }
+
+    @Test
+    void backupThatKnowsTooFewStoresCallsNoTableDamaged() throws Exception {
+        uploadAnd(() -> {});
+        ClusterConfig config = cluster().config();
+        Path stale = Files.createDirectory(almanac.home().resolve("stale"));
+        for (String secret : List.of("admin.token", "cluster.secret")) {
+            Files.copy(config.folder().resolve(secret), stale.resolve(secret));
+        }
+        new ClusterConfig(stale, config.nodes().subList(0, 2), config.settings()).write();
+
+        Installation.Result backup = almanac.run("backup saved --dir stale");
+
+        assertThat(backup.out() + backup.err())
+                .doesNotContain("Not in this backup")
+                .containsAnyOf("Copy the current cluster.json", TABLES + " tables");
+    }
+
+    /** The fault strikes when the first of the others is down for its restart. */
     private void removeWhile(Fault fault) throws Exception {
         LocalCluster before = cluster();
         AtomicBoolean struck = new AtomicBoolean();
