@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.cli.cluster.Folders;
-import almanac.server.net.PeerNetwork;
-import almanac.server.node.OperatorMap;
-import almanac.server.store.Leavers;
-import java.nio.file.Files;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Membership;
 import almanac.cli.cluster.Ports;
 import almanac.client.Almanac;
 import almanac.client.Csv;
+import almanac.server.backup.Backup;
+import almanac.server.backup.BackupException;
+import almanac.server.backup.Tally;
 import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
 import almanac.server.pointer.PointerService;
+import almanac.server.store.Leavers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,17 +91,16 @@ class StoreRemovalTest {
     void backupThatKnowsTooFewStoresCallsNoTableDamaged() throws Exception {
         uploadAnd(() -> {});
         ClusterConfig config = cluster().config();
-        Path stale = Files.createDirectory(almanac.home().resolve("stale"));
-        for (String secret : List.of("admin.token", "cluster.secret")) {
-            Files.copy(config.folder().resolve(secret), stale.resolve(secret));
+        ClusterConfig stale = new ClusterConfig(config.folder(), config.nodes().subList(0, 2), config.settings());
+
+        try {
+            Backup.Result backup =
+                    Backup.take(stale, almanac.home().resolve("saved"), OptionalInt.empty(), new Tally());
+            // By chance the one node that it knows has every object.
+            assertThat(backup.damaged()).isEmpty();
+        } catch (BackupException refusal) {
+            assertThat(refusal).hasMessageContaining("Copy the current cluster.json");
         }
-        new ClusterConfig(stale, config.nodes().subList(0, 2), config.settings()).write();
-
-        Installation.Result backup = almanac.run("backup saved --dir stale");
-
-        assertThat(backup.out() + backup.err())
-                .doesNotContain("Not in this backup")
-                .containsAnyOf("Copy the current cluster.json", TABLES + " tables");
     }
 
     /** The fault strikes when the first of the others is down for its restart. */

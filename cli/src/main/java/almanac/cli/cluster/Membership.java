@@ -143,7 +143,6 @@ public final class Membership implements AutoCloseable {
             // Until then the others copy from it.
             if (node.has(Role.STORE)) {
                 awaitOneListOfStores(next, remaining, null);
-                remaining.set(Leavers.FAMILY, id, null);
             }
             if (Ports.isListening(node) || machines instanceof Machines.Local) {
                 machines.stop(next, List.of(node));
@@ -209,7 +208,7 @@ public final class Membership implements AutoCloseable {
         return changed.has(Role.STORE) || (changed.has(Role.POINTER) && other.has(Role.POINTER));
     }
 
-    /** Until then, some objects may have too few replicas under the new list. */
+    /** Until then, some objects may have too few replicas under the new list, and the stores follow their {@link Leavers}. */
     private void awaitOneListOfStores(ClusterConfig config, OperatorMap source, @Nullable String leaving)
             throws IOException, InterruptedException {
         List<String> ids = config.storeList();
@@ -219,7 +218,11 @@ public final class Membership implements AutoCloseable {
             List<StoreLists.Use> old = source.read().of(StoreLists.FAMILY).values().stream()
                     .flatMap(lists -> lists.otherThan(ids).stream())
                     .toList();
-            return old.isEmpty() || change.mayGoOn(old, statusOfStores(config, stores));
+            if (!old.isEmpty()) {
+                return change.mayGoOn(old, statusOfStores(config, stores));
+            }
+            source.read().of(Leavers.FAMILY).keySet().forEach(id -> source.set(Leavers.FAMILY, id, null));
+            return true;
         });
     }
 

@@ -53,6 +53,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -110,10 +111,15 @@ public final class Backup {
     private final StoredFiles files;
     private final Tally tally;
     private final CleanerHold hold;
+    /** Whether this command searches the very store nodes that the cluster uses. */
+    private final BooleanSupplier knowsTheStores;
+
     private final Set<String> damaged = new ConcurrentSkipListSet<>();
 
-    private Backup(BackupFolder folder, ObjectStore store, Tally tally, CleanerHold hold) {
+    private Backup(
+            BackupFolder folder, ObjectStore store, Tally tally, CleanerHold hold, BooleanSupplier knowsTheStores) {
         this.hold = hold;
+        this.knowsTheStores = knowsTheStores;
         this.folder = folder;
         this.store = store;
         this.files = new StoredFiles(store);
@@ -148,7 +154,8 @@ public final class Backup {
                     lineage = lineage.after(entry.lineage());
                 }
             }
-            Result result = new Backup(folder, store, tally, hold).write(cluster, records, lineage);
+            BooleanSupplier knowsTheStores = () -> usesOnly(cluster, records) && usesOnly(cluster, map.read());
+            Result result = new Backup(folder, store, tally, hold, knowsTheStores).write(cluster, records, lineage);
             if (!result.damaged().isEmpty()) {
                 return result;
             }
@@ -164,6 +171,11 @@ public final class Backup {
                     .filter(file -> !earlier.contains(file))
                     .toList());
         }
+    }
+
+    private static boolean usesOnly(ClusterConfig cluster, OperatorMap.Records records) {
+        return records.of(StoreLists.FAMILY).values().stream()
+                .allMatch(lists -> lists.otherThan(cluster.storeList()).isEmpty());
     }
 
     /** Those that are neither among the first {@code kept}, nor among as many that hold every table. */
@@ -234,6 +246,11 @@ public final class Backup {
             if (!hold.isUnbroken()) {
                 throw new BackupException("the store no longer has a file of " + table + " (" + e.getMessage()
                         + "), and the backup was paused or cut off for long enough to explain that. Run it again");
+            }
+            if (!knowsTheStores.getAsBoolean()) {
+                throw new BackupException(
+                        "a file of " + table + " may lie on other store nodes than those of this"
+                                + " cluster.json. Copy the current cluster.json here, or finish the change of the stores, and run it again");
             }
             damaged.add(table);
             return Optional.empty();

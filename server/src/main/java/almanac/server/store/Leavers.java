@@ -2,19 +2,17 @@ package almanac.server.store;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Family;
-import almanac.engine.catalog.StoreLists;
-import almanac.engine.port.StoreNodes;
+import almanac.engine.catalog.Versioned;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * The store nodes that have left this node's list and still run. Puts under the old list count them in their majorities, so one of them may have
- * the only replica that a lost disk leaves. They are followed like any peer until that list is struck. Any thread.
+ * the only replica that a lost disk leaves. They are followed like any peer until a command has seen that list struck. Any thread.
  */
 public final class Leavers {
     /** By id, since cluster.json no longer has their addresses. `cluster remove` writes it before that file. */
@@ -33,16 +31,8 @@ public final class Leavers {
         Replica.watch(probed, probes);
     }
 
-    /** Those that are in a list under which objects may lie. */
     public static List<NodeConfig> in(Catalog catalog) {
-        return StoreLists.of(catalog).uses().stream()
-                .flatMap(use -> use.nodes().stream())
-                .map(StoreNodes::idOf)
-                .distinct()
-                .sorted()
-                .map(id -> catalog.get(FAMILY, id))
-                .filter(Objects::nonNull)
-                .toList();
+        return catalog.list(FAMILY, "").stream().map(Versioned::get).toList();
     }
 
     synchronized void set(List<NodeConfig> nodes) {
