@@ -13,6 +13,7 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
+import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,9 +118,35 @@ class LargeStoreTest {
         });
     }
 
-    /** One object each of many owners that have gone. */
+    /** By default an hour has 120 rounds. */
+    @Test
+    @KnownBug("slow-pass")
+    void purgedRunGoesWithinTheRoundsOfAnHour() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.auditor.stop();
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list"));
+            leave(scene, Address.Kind.RUN, 150 * 256);
+            String run = nameOf(Address.Kind.RUN, FIRST_OWNER - 1);
+            scene.outside.await(put(scene, Label.nameOf(FIRST_OWNER - 1), Cbor.encode(new Label(TABLE, 0))));
+            scene.outside.await(put(scene, run, new byte[1]));
+            cleaning.release();
+            scene.outside.sleep(5 * scene.cluster.settings.cleaningMillis());
+
+            scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+            scene.outside.sleep(120 * scene.cluster.settings.cleaningMillis());
+
+            assertThat(scene.cluster.objects.names(run)).as("the purged run").isEmpty();
+        });
+    }
+
     private static List<String> leave(Scene scene, Address.Kind kind) {
-        List<String> names = LongStream.range(FIRST_OWNER, FIRST_OWNER + OWNERS)
+        return leave(scene, kind, OWNERS);
+    }
+
+    /** One object each of many owners that have gone. */
+    private static List<String> leave(Scene scene, Address.Kind kind, int owners) {
+        List<String> names = LongStream.range(FIRST_OWNER, FIRST_OWNER + owners)
                 .mapToObj(owner -> nameOf(kind, owner))
                 .toList();
         names.stream().map(name -> put(scene, name, new byte[1])).toList().forEach(scene.outside::await);

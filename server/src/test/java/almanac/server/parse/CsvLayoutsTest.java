@@ -419,6 +419,12 @@ class CsvLayoutsTest {
     }
 
     @Test
+    @KnownBug("report-like-a-list")
+    void titleOfThirtyRowsIsInDoubt() {
+        reportIsInDoubtHoweverFewOfItsLinesAreRows("Prices\n".repeat(30) + "sku,price\n" + "a,1\n".repeat(40), 30);
+    }
+
+    @Test
     void headerWithAnUnnamedFirstColumnIsNotTakenForATitle() {
         AlmanacException refusal = refusal(() -> read(",team\nweb,a\ndb,b\n".getBytes(UTF_8), "", 9));
         assertThat(refusal).hasMessageContaining("no name").hasMessageNotContaining("skip_lines=1");
