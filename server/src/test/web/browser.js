@@ -117,6 +117,19 @@ export async function dropFile(fileName, content) {
   await page.dispatchEvent(".drop-cover", "drop", { dataTransfer });
 }
 
+/**
+ * Holds requests back until the function that it gives is called.
+ * @param {RegExp} url
+ */
+export async function holdBack(url) {
+  let release = () => {};
+  const released = new Promise((resolve) => {
+    release = () => resolve(null);
+  });
+  await page.route(url, (route) => released.then(() => route.continue()));
+  return release;
+}
+
 export async function download() {
   const [file] = await Promise.all([page.waitForEvent("download"), button("Download").click()]);
   return { fileName: file.suggestedFilename(), text: readFileSync(await file.path(), "utf8") };

@@ -8,6 +8,7 @@ import { returnedExports } from "./exports.js";
 import { held } from "./held.js";
 import { history } from "./history.js";
 import { kinds } from "./kinds.js";
+import { loading } from "./loading.js";
 import { proxies } from "./proxies.js";
 import { slips } from "./slips.js";
 import { transfers } from "./transfers.js";
@@ -16,6 +17,18 @@ import { typing } from "./typing.js";
 // All share one node and one browser, which take longer to start than most tests.
 describe("the web page", { timeout: 900_000 }, () => {
   useBrowser();
-  for (const tests of [everyday, access, history, slips, typing, held, returnedExports, kinds, transfers, proxies])
+  for (const tests of [
+    everyday,
+    access,
+    history,
+    slips,
+    typing,
+    loading,
+    held,
+    returnedExports,
+    kinds,
+    transfers,
+    proxies,
+  ])
     describe(tests.name, tests);
 });

@@ -8,6 +8,7 @@ import {
   cluster,
   colleagueSets,
   HOSTS,
+  holdBack,
   name,
   numberedRows,
   openTable,
@@ -29,19 +30,6 @@ export function typing() {
     await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
     await page.evaluate((copied) => navigator.clipboard.writeText(copied), text);
     await press("Control+v");
-  }
-
-  /**
-   * Holds requests back until the function that it gives is called.
-   * @param {RegExp} url
-   */
-  async function holdBack(url) {
-    let release = () => {};
-    const released = new Promise((resolve) => {
-      release = () => resolve(null);
-    });
-    await page.route(url, (route) => released.then(() => route.continue()));
-    return release;
   }
 
   it("takes every printable character as the start of a value, and runs no shortcut for it", async () => {

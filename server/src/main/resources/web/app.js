@@ -51,6 +51,8 @@ async function navigate() {
   const signal = nextView();
   dropUndo();
   main.ariaBusy = "true";
+  // The last view would take typing under the new address, and lose its end when the next arrived.
+  fill(main, element("p", "muted", "Loading…"));
   let page;
   try {
     const names = location.hash.split("/").slice(1).map(decodeURIComponent);

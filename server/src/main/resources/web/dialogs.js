@@ -60,6 +60,14 @@ export function inform(title, ...content) {
 }
 
 /**
+ * A question stays open if the address changes, as by the browser's Back, so it says where it acts.
+ * @param {string} place
+ */
+export function placeNote(place) {
+  return element("p", "muted", `In ${place}`);
+}
+
+/**
  * @typedef {object} Question
  * @property {string} title
  * @property {{tenant: string, name: string}} [table] is named, since the user may have gone on to another
@@ -78,7 +86,7 @@ export function inform(title, ...content) {
  */
 export function confirm(question, ...content) {
   const { title, table, accept, decline = "Cancel", danger, unasked, deafMillis = 0, action } = question;
-  const place = table && element("p", "muted", `In ${table.tenant}/${table.name}`);
+  const place = table && placeNote(`${table.tenant}/${table.name}`);
   const problem = element("div");
   const yes = element("button", danger ? "danger" : "primary", accept);
   const no = button(decline, () => dialog.close());

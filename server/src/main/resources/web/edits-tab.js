@@ -48,7 +48,7 @@ export function editsTab(table, onlyClashes, signal) {
   const askToClear = async (/** @type {HeldEdit} */ edit) => {
     const listedAt = seenVersion;
     const action = () => clearOne(table, edit, listedAt);
-    const question = { title: "Clear this row's edits?", accept: "Clear", danger: true, action };
+    const question = { title: "Clear this row's edits?", table, accept: "Clear", danger: true, action };
     const effect = edit.file_row ? "It follows the last file again." : "The last file lacks it, so it is removed.";
     const change = { key: edit.key, before: edit.row, after: edit.file_row };
     if (await confirm(question, element("p", {}, effect), changesTable([change]))) toast(`Cleared ${brief(edit.key)}`);
@@ -67,7 +67,7 @@ export function editsTab(table, onlyClashes, signal) {
     const effect =
       "All edits of those rows end, on every page of this list, and the rows follow the last file again. " +
       `Rows that it lacks are removed. To get the edits back, restore version ${listedAt} in the history.`;
-    await confirm({ title, accept: "Clear them", danger: true, action }, element("p", {}, effect));
+    await confirm({ title, table, accept: "Clear them", danger: true, action }, element("p", {}, effect));
     await reload();
   };
 

@@ -8,6 +8,7 @@ import { distinctRows, keyColumnsOf, keyOf } from "./keys.js";
 import { guardTyping } from "./leaving.js";
 import { textBox } from "./text-box.js";
 import { pauseInTyping } from "./timing.js";
+import { currentView } from "./view.js";
 
 const ROWS_PER_JUMP = 10;
 const MODIFIER = /^(Shift|Control|Alt|AltGraph|Meta|CapsLock)$/;
@@ -339,9 +340,12 @@ export class Grid {
       if (waiting) setTimeout(() => this.#waiting === waiting && this.show(waiting));
     };
     guardTyping(editor, text.isChanged);
-    // Another window, or a question that opens meanwhile, is no sign that the typing is done.
-    editor.onblur = () =>
-      document.hasFocus() && !document.querySelector("dialog[open]") && close(!bySpace || text.read().trim() !== "");
+    const left = currentView();
+    editor.onblur = () => {
+      // Another window, a question that opens meanwhile, or the end of the view is no sign that the typing is done.
+      if (!document.hasFocus() || document.querySelector("dialog[open]") || left.aborted) return;
+      close(!bySpace || text.read().trim() !== "");
+    };
     editor.onkeydown = (event) => {
       if (
         event.isComposing ||

@@ -1,7 +1,7 @@
 // The lists of tenants and of a tenant's tables.
 
 import { hasCode, listAll, read, write } from "./api.js";
-import { confirm, confirmByName, toast } from "./dialogs.js";
+import { confirm, confirmByName, placeNote, toast } from "./dialogs.js";
 import { button, element, emptyState, field, fill, form, heading, select } from "./dom.js";
 import { acceptDrops } from "./files.js";
 import { count } from "./format.js";
@@ -172,6 +172,7 @@ async function createTable(tenant, file) {
   };
   await confirm(
     { title: file ? `Upload ${file.name}` : "New table", accept: "Continue", action },
+    placeNote(tenant),
     field("Table name", name),
     !file && field("Columns", columns, "The key comes first. Leave this empty to take them from a file."),
     keyFields,

@@ -137,7 +137,7 @@ async function purge(table) {
   const action = () => table.commit("POST", "/purge", { signal: new AbortController().signal });
   const effect =
     "No earlier version can be exported or restored again, and deleted rows are gone for good. Backups keep theirs.";
-  if (await confirmByName({ title: `Purge ${table.name}?`, accept: "Purge it", action }, table.name, effect)) {
+  if (await confirmByName({ title: `Purge ${table.name}?`, table, accept: "Purge it", action }, table.name, effect)) {
     toast("Purged. The bytes leave every node within an hour.");
     await table.refresh();
   }
@@ -146,6 +146,6 @@ async function purge(table) {
 /** @param {Table} table */
 async function drop(table) {
   const view = currentView();
-  const question = { title: `Drop ${table.name}?`, accept: "Drop it", action: () => table.commit("DELETE", "") };
+  const question = { title: `Drop ${table.name}?`, table, accept: "Drop it", action: () => table.commit("DELETE", "") };
   if (await confirmByName(question, table.name, "Its lookups fail from then on.")) goOn(view, table.link("history"));
 }

@@ -1,7 +1,7 @@
 // The admin's list of tokens: a tenant's, or all of them.
 
 import { listAll, write } from "./api.js";
-import { confirm, inform, toast } from "./dialogs.js";
+import { confirm, inform, placeNote, toast } from "./dialogs.js";
 import { button, element, emptyState, field, fill, heading, plainTable, select, tableRow } from "./dom.js";
 import { time } from "./format.js";
 import { tenantPath } from "./table.js";
@@ -49,7 +49,7 @@ async function issue(tenant) {
     secret.value = (await write("POST", tokensPath(tenant), { body, expects: "token" })).token;
   };
   const fields = [field("Name", name, "The history shows it beside each change."), field("Access", access)];
-  if (await confirm({ title: "New token", accept: "Issue", action }, ...fields)) {
+  if (await confirm({ title: "New token", accept: "Issue", action }, placeNote(tenant || "all tenants"), ...fields)) {
     inform("Copy the token now", field("Token", secret, "It won't be shown again."));
     secret.select();
   }
