@@ -25,4 +25,4 @@ Until an interrupted removal is finished, a store node's restart waits 10 s for 
 
 ## Test
 
-`StoreRemovalTest.finishingAnInterruptedRemovalEndsTheWaitForItsNode`, which fails without the fix. Only the tester's script watches `/health`.
+`StoreRemovalTest.finishingAnInterruptedRemovalEndsTheWaitForItsNode`, which fails without the fix. `LeaversTest` watches the readiness that `/health` reports, and fails without the fix too.
