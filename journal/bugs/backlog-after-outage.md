@@ -23,6 +23,10 @@ Joining a resent edit to its first attempt at the committer was not built: it wo
 
 On a quiet machine the tester's script then passed three times of three, with waits of 2.5 to 2.7 s beyond the outage. On one with two to three times as much work as cores it still failed: 7, 7 (both with half as many turns) and 17 s, though every edit had an outcome. The edits that were made during the outage still have to be worked off.
 
+Another model then counted the requests, at 600 edits a second and a load of about 270 on 32 cores. With the outage, the nodes answered 43,380 for 37,938 edits, so 1.14 for each, and the waits fell all through it, from 16 s before it to 0.05 s.
+A control had no outage, and only held that period's edits back in the caller. At a load of about 340 it was 30 s behind before that period, and stayed so. So such waits need no outage, and resent edits don't multiply: the machine lacked the cores.
+Each was run once. Neither was run at a load near 25, where the script begins to fail.
+
 ## Cost
 
 One client's edits are bounded by 1,024 for each round trip: about 10,000 a second at 100 ms. Other programs must bound their own retries.

@@ -2,9 +2,13 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.Caller;
 import almanac.engine.Role;
+import almanac.engine.catalog.EditPolicy;
+import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +46,32 @@ class SettlingTimeTest {
             scene.cluster.machines.forEach(machine -> machine.life.pause(13 * Scene.HOUR_MILLIS));
             scene.outside.sleep(13 * Scene.HOUR_MILLIS + 15_000);
             sendOddFileTwice(scene, inParts, listings);
+        });
+    }
+
+    @Test
+    @KnownBug("settling-seconds-early")
+    void oddFileThatComesAgainInTheLastSecondOfTheHoursCostsNoEdit() {
+        Scene.small(scene -> {
+            long settleMillis = Scene.HOUR_MILLIS / 20;
+            scene.front = allButTheCleaner(scene).getLast();
+            Consumer<String> upload = row -> scene.send(scene.upload(Scene.TABLE, "", "id,a", row));
+            upload.accept("x,1");
+            scene.call(engine -> engine.tables()
+                    .configure(Scene.TABLE, new Caller("admin", "hours"), null, null, new EditPolicy(null, 0.05, null)));
+            scene.patch("x", "a=2");
+            Network.Hold listings = scene.network.holdRequests(Scene.starting("list "));
+            scene.outside.sleep(scene.cluster.settings.cleaningMillis());
+            allButTheCleaner(scene).forEach(machine -> machine.life.pause(2500));
+            listings.release();
+            scene.outside.sleep(2600);
+
+            long endMillis = scene.cluster.world.nowMillis() + settleMillis;
+            upload.accept("x,2");
+            scene.outside.sleep(endMillis - 1000 - scene.cluster.world.nowMillis());
+            upload.accept("x,2");
+            upload.accept("x,1");
+            assertThat(scene.rows()).containsExactly("x,2");
         });
     }
 
