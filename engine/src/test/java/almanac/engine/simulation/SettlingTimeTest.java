@@ -58,7 +58,8 @@ class SettlingTimeTest {
             Consumer<String> upload = row -> scene.send(scene.upload(Scene.TABLE, "", "id,a", row));
             upload.accept("x,1");
             scene.call(engine -> engine.tables()
-                    .configure(Scene.TABLE, new Caller("admin", "hours"), null, null, new EditPolicy(null, 0.05, null)));
+                    .configure(
+                            Scene.TABLE, new Caller("admin", "hours"), null, null, new EditPolicy(null, 0.05, null)));
             scene.patch("x", "a=2");
             Network.Hold listings = scene.network.holdRequests(Scene.starting("list "));
             scene.outside.sleep(scene.cluster.settings.cleaningMillis());
