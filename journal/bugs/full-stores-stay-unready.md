@@ -33,4 +33,4 @@ Such a node reads each peer's list of objects again every second, and holds the 
 
 ## Test
 
-`StoreDiskFaultTest`: `fullNodesThatLackRefusedPutsCanBeListedAfterARestart`, the two `nodeWithNoRoomForItsShare` tests, `catchingUpLeavesRoomForEachKindOfPutThatFreesSome` and `logOfAFullNodeTakesNoMoreOfTheDiskThanWasClaimed`. The first took a backlog for the end of the comparison, which it precedes. It now waits until each node's listing counts, and checks the listing's size.
+`StoreDiskFaultTest`: `fullNodesThatLackRefusedPutsCanBeListedAfterARestart`, the two `nodeWithNoRoomForItsShare` tests, `catchingUpLeavesRoomForEachKindOfPutThatFreesSome` and `logOfAFullNodeTakesNoMoreOfTheDiskThanWasClaimed`. The first took a backlog for the end of the comparison, which it precedes. It now waits until each node's listing counts, and checks the listing's size. That change had raised its limit to 60 s for each node. It is 30 s again, for the wait and the listing together.

@@ -36,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -325,10 +326,12 @@ class StoreDiskFaultTest extends StoreScenario {
         }
         cluster.stopAll();
         IntStream.range(0, 3).forEach(cluster::start);
-        awaitComparisons();
+        CompletableFuture<List<Listed>> listing = CompletableFuture.runAsync(this::awaitComparisons)
+                .thenCompose(_ -> cluster.client().list("bulk/", "", 1000));
 
         // Without a listing the cleaner frees nothing.
-        assertThat(cluster.client().list("bulk/", "", 1000).join()).hasSize(saved.size());
+        assertThat(listing).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(listing.join()).hasSize(saved.size());
     }
 
     @Test
