@@ -24,6 +24,13 @@ A second model weighed two smaller changes, and wrote neither:
 - Deleting a pack or segment that holds only purged shares needs no room. But one edit of another table in the same claim keeps all of it. And a store node that was away could bring back a form or a pack with the rows, which only the later form gets deleted today.
 - Holes in the store's files free only whole blocks, and each share leaves a trailer. So small edits would free nothing.
 
+A third model wrote the first of these: the cleaner deleted each pack or segment whose shares were all purged. It was not kept:
+
+- It passed the test below, whose packs are never joined and hold one table each. But with 4 small uploads of another table among 40 edits, joined into five segments, it freed 4%: 100,890 bytes became 97,269. That is the usual case, since the cleaner joins packs for as long as there is room.
+- It failed three tests of `ErasedBytesTest`. One requires that an erased segment has a later form, which is what gets an earlier one deleted. In the other two an object is damaged, which the draft didn't handle.
+
+A segment can't be split back into the packs that other tables need either: their addresses name a pack's position, and a segment doesn't record where its packs begin.
+
 The room does come free once the history has passed, since quiet tables now move out of old segments in a full store too. On three store nodes of 128 MB, filled by one table's edits among those of ten others, it was all back 100 s after a restart with `history_seconds=30`, and the ten were whole. Two of the nodes had no room to catch up until then.
 
 ## Cost
