@@ -19,13 +19,13 @@ A restarted store node followed only the peers of its new list. Writers that had
 
 The command records the leaving node's addresses in the map before it changes cluster.json. Store nodes follow such a node like any peer, and wait for it after a start, until no recorded list has it (`Leavers`). The command stops it only then.
 
-A leaving node that dies can't start again, since cluster.json lacks it. So after 10 s of silence the others go on without it. A lost disk while it is silent for that long is a second fault, and can still lose writes.
+A leaving node that dies can't start again, since cluster.json lacks it. So after 10 s of silence the others went on without it. That [could still lose writes](lost-disk-beside-a-silent-leaver.md), and now takes the operator's word.
 
 Two other ways were weighed. Restarting the writers first fails where a writer is also a store node. Having the leaving node refuse puts stalls half of all puts during each restart, and leaves out those saved just before.
 
 ## Cost
 
-If the leaving node dies during the change, each remaining store node's restart takes 10 s longer.
+If the leaving node dies during the change, the operator must give it up.
 
 ## Test
 

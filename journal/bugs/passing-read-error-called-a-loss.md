@@ -25,7 +25,7 @@ A node that reconciles no longer passes over a small object that its peer can't 
 ## Cost
 
 A lasting bad sector under the only copy gives 503 for a minute before `table_damaged`, and may hold up a peer's reconciling for as long.
-Errors that last over a minute and then pass are still taken for damage meanwhile. So are errors that meet a log's sector or a file's header three times in a row as the node starts, until its next start.
+Errors that last over a minute and then pass are still taken for damage meanwhile. Errors at a node's start [got the same doubt later](read-errors-at-a-start.md).
 
 ## Test
 

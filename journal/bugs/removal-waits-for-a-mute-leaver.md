@@ -17,7 +17,7 @@ A store node that couldn't reach the pointer service was removed. The first of t
 
 ## Fix
 
-A leaving node also counts as lost once calls for its list have had no answer for 10 s. It is still asked, and counts again when it answers.
+A leaving node also counts as silent while calls for its list have no answer. At first the others gave it up after 10 s. Since [that could lose writes](lost-disk-beside-a-silent-leaver.md), the command now ends with an error that names `--lost`.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`ChangingListTest.leaverThatAnswersProbesAndNothingElseIsGivenUp`, which fails without the fix.
+`ChangingListTest.leaverThatAnswersProbesAndNothingElseIsReportedAndCanBeGivenUp`, which fails without the fix.

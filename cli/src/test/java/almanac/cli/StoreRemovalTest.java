@@ -2,6 +2,7 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import almanac.cli.cluster.Folders;
 import almanac.cli.cluster.LocalCluster;
@@ -54,17 +55,39 @@ class StoreRemovalTest {
 
     @Test
     void lostDiskCostsNoWriteThatTheLeavingNodeSaved() throws Exception {
-        removeWhile(() -> {
-            cluster().kill("store-2");
-            Folders.delete(cluster().config().folderOf(cluster().config().node("store-2")));
-            cluster().launch("store-2");
-        });
+        removeWhile(this::loseADisk);
+    }
+
+    @Test
+    void lostDiskCostsNoWriteThatAFrozenLeavingNodeSaved() throws Exception {
+        LocalCluster before = cluster();
+        ProcessHandle leaver = before.process("store-4").orElseThrow();
+        try {
+            Throwable stop = catchThrowable(() -> removeWhile(() -> {
+                signal("-STOP", leaver);
+                loseADisk();
+            }));
+            assertThat(stop).hasMessageContaining("cluster remove --lost store-4");
+            signal("-CONT", leaver);
+
+            almanac.ok("cluster remove --dir data --force store-4");
+
+            assertThat(before.process("store-4")).isEmpty();
+            assertTablesAreWhole();
+        } finally {
+            leaver.destroyForcibly();
+        }
     }
 
     @Test
     void leavingNodeMayDie() throws Exception {
         LocalCluster before = cluster();
-        removeWhile(() -> before.kill("store-4"));
+        assertThatThrownBy(() -> removeWhile(() -> before.kill("store-4")))
+                .hasMessageContaining("cluster remove --lost store-4");
+
+        almanac.ok("cluster remove --dir data --force --lost store-4");
+
+        assertTablesAreWhole();
     }
 
     @Test
@@ -115,11 +138,28 @@ class StoreRemovalTest {
                     }
                 },
                 true)) {
-            membership.remove("store-4");
+            membership.remove("store-4", false);
         }
 
         assertThat(struck).isTrue();
         assertThat(before.process("store-4")).isEmpty();
+        assertTablesAreWhole();
+    }
+
+    private void loseADisk() throws IOException, InterruptedException {
+        cluster().kill("store-2");
+        Folders.delete(cluster().config().folderOf(cluster().config().node("store-2")));
+        cluster().launch("store-2");
+    }
+
+    private static void signal(String signal, ProcessHandle process) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("kill", signal, Long.toString(process.pid()))
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private void assertTablesAreWhole() throws Exception {
         for (int table = 0; table < TABLES; table++) {
             assertThat(almanac.ok("export acme/t" + table + " --dir data").out().lines())
                     .containsExactly("sku,price", "a," + table);

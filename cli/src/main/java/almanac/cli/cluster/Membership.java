@@ -116,8 +116,22 @@ public final class Membership implements AutoCloseable {
         map.set(Draining.FAMILY, cluster.node(id).id(), null);
     }
 
-    /** Drains the node, takes it out of the cluster and stops it. It may be dead already. Its folder stays. */
-    public NodeConfig remove(String id) throws IOException, InterruptedException {
+    /**
+     * Drains the node, takes it out of the cluster and stops it. It may be dead already. Its folder stays.
+     *
+     * @param isLost the operator's word that a store node is gone for good, so that the others needn't copy from it
+     */
+    public NodeConfig remove(String id, boolean isLost) throws IOException, InterruptedException {
+        NodeConfig leaver = cluster.nodes().stream().map(NodeConfig::id).anyMatch(id::equals)
+                ? null
+                : map.read().of(Leavers.FAMILY).get(id);
+        if (leaver != null) {
+            if (isLost) {
+                map.set(Leavers.FAMILY, id, null);
+            }
+            new Rollout(cluster, List.of(), machines, watch, log, force).run(false);
+            return finishRemoval(cluster, leaver);
+        }
         NodeConfig node = cluster.node(id);
         List<NodeConfig> nodes = new ArrayList<>(cluster.nodes());
         nodes.remove(node);
@@ -136,9 +150,14 @@ public final class Membership implements AutoCloseable {
             map.set(RETIRED, id, new Draining(System.currentTimeMillis()));
         }
         if (node.has(Role.STORE)) {
-            map.set(Leavers.FAMILY, id, Ports.isListening(node) ? node : null);
+            map.set(Leavers.FAMILY, id, !isLost && Ports.isListening(node) ? node : null);
         }
         apply(next, rollout);
+        return finishRemoval(next, node);
+    }
+
+    private NodeConfig finishRemoval(ClusterConfig next, NodeConfig node) throws IOException, InterruptedException {
+        String id = node.id();
         try (OperatorMap remaining = new OperatorMap(next, PeerNetwork.forOperator(next))) {
             // Until then the others copy from it.
             if (node.has(Role.STORE)) {
@@ -228,12 +247,7 @@ public final class Membership implements AutoCloseable {
 
     private static Map<String, JsonTree> statusOfStores(ClusterConfig config, Watch watch) {
         List<NodeConfig> stores = config.with(Role.STORE);
-        Map<String, JsonTree> statuses = new TreeMap<>();
-        if (!stores.isEmpty()) {
-            Watch.Status status = watch.seenBy(stores.getFirst());
-            stores.forEach(store -> statuses.put(store.id(), status.of(store)));
-        }
-        return statuses;
+        return stores.isEmpty() ? Map.of() : watch.seenBy(stores.getFirst()).ofStores(config);
     }
 
     private @Nullable String whyNotWhole(NodeConfig changed, List<NodeConfig> lost) {
@@ -242,11 +256,12 @@ public final class Membership implements AutoCloseable {
         Watch.Status status = watch.seenBy(witness);
         // A store node that has restarted stays unready for as long as a lost peer is listed.
         boolean lostStore = changed.has(Role.STORE) && cluster.nodes().contains(changed) && !status.says(changed, "up");
+        boolean bringsRoom = changed.has(Role.STORE) && !cluster.nodes().contains(changed);
         for (NodeConfig node : cluster.nodes()) {
             if (node.equals(changed) || lost.contains(node)) {
                 continue;
             }
-            boolean fit = status.says(node, lostStore ? "up" : "ready");
+            boolean fit = bringsRoom ? status.isReadyButForRoom(node) : status.says(node, lostStore ? "up" : "ready");
             if (!fit || status.of(node).at("/config/needs_restart").asBoolean(false)) {
                 return node.id() + (fit ? " has yet to take in the last change" : " is not ready");
             }

@@ -6,9 +6,11 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +21,10 @@ final class Rollout {
     /** With fewer nodes than this, none of the role is ever safe to stop. */
     private static final Map<Role, Integer> FEWEST_WITH_A_SPARE =
             Map.of(Role.POINTER, 3, Role.STORE, 3, Role.COMMIT, 2, Role.BUILD, 2, Role.SERVE, 2);
+
+    private interface Condition {
+        boolean holds(Watch.Status status) throws IOException;
+    }
 
     private final ClusterConfig cluster;
     private final Machines machines;
@@ -66,7 +72,7 @@ final class Rollout {
             }
             restart(node);
         }
-        awaitReady(nodes);
+        await(nodes, Rollout::isReady);
         awaitVoters();
         return due;
     }
@@ -131,13 +137,14 @@ final class Rollout {
     }
 
     private void awaitSafeToStop(NodeConfig node) throws IOException, InterruptedException {
-        awaitReady(nodes);
+        // A node that lacks room may get it only from these restarts.
+        await(nodes, Watch.Status::isReadyButForRoom);
         boolean neverSafe =
                 node.roles().stream().anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0));
         if (neverSafe) {
             log.accept("Too few nodes can stand in for " + node.id() + ", so writes may wait while it restarts.");
         } else if (!(force && node.has(Role.SERVE))) {
-            watch.await(node.id() + " is safe to stop", () -> mayStop(node, watch.seenBy(node)));
+            awaitSeenBy(node, "is safe to stop", status -> mayStop(node, status));
         }
     }
 
@@ -165,25 +172,47 @@ final class Rollout {
         machines.stop(cluster, one);
         watch.await(node.id() + " has stopped", () -> !Ports.isListening(node));
         machines.start(cluster, one);
-        awaitReady(one);
+        await(one, Watch.Status::isReadyButForRoom);
     }
 
-    private void awaitReady(List<NodeConfig> awaited) throws IOException, InterruptedException {
+    private static boolean isReady(Watch.Status status, NodeConfig node) {
+        return status.says(node, "ready");
+    }
+
+    private void await(List<NodeConfig> awaited, BiPredicate<Watch.Status, NodeConfig> isReady)
+            throws IOException, InterruptedException {
         Watch.Status known = watch.seenBy(awaited.getFirst());
         for (NodeConfig node : awaited) {
-            if (!known.says(node, "ready")) {
-                FullStoreWatch room = new FullStoreWatch(node.id(), System::nanoTime);
-                watch.await(node.id() + " is ready", () -> {
+            if (!isReady.test(known, node)) {
+                awaitSeenBy(node, "is ready", status -> {
                     machines.requireRunning(cluster, node);
-                    Watch.Status status = watch.seenBy(node);
-                    if (status.says(node, "ready")) {
-                        return true;
-                    }
-                    room.requireProgress(status.of(node));
-                    return false;
+                    return isReady.test(status, node);
                 });
             }
         }
+    }
+
+    /** Gives up if the stores stay stuck in a way that takes the operator. */
+    private void awaitSeenBy(NodeConfig node, String state, Condition condition)
+            throws IOException, InterruptedException {
+        LeaverWatch leavers = new LeaverWatch(System::nanoTime);
+        Map<String, FullStoreWatch> rooms = new HashMap<>();
+        watch.await(node.id() + " " + state, () -> {
+            Watch.Status status = watch.seenBy(node);
+            if (condition.holds(status)) {
+                return true;
+            }
+            Map<String, JsonTree> stores = status.ofStores(cluster);
+            leavers.requireAnswers(stores);
+            // One that isn't ready waits for no other's room.
+            stores.keySet()
+                    .removeIf(id ->
+                            isReady(status, cluster.node(id)) || !(isReady(status, node) || id.equals(node.id())));
+            rooms.keySet().retainAll(stores.keySet());
+            stores.forEach((id, store) -> rooms.computeIfAbsent(id, _ -> new FullStoreWatch(id, System::nanoTime))
+                    .requireProgress(store));
+            return false;
+        });
     }
 
     private int count(Role role) {

@@ -16,11 +16,13 @@ final class StoreChangeWatch {
     private final @Nullable String leaving;
     private final LongSupplier clockNanos;
     private final Map<String, FullStoreWatch> rooms = new HashMap<>();
+    private final LeaverWatch leavers;
 
     /** @param leaving the node that the next change is about */
     StoreChangeWatch(@Nullable String leaving, LongSupplier clockNanos) {
         this.leaving = leaving;
         this.clockNanos = clockNanos;
+        this.leavers = new LeaverWatch(clockNanos);
     }
 
     /**
@@ -34,6 +36,7 @@ final class StoreChangeWatch {
         if (leaver != null && FullStoreWatch.isFull(leaver) && isSpare(leaving, old, stores)) {
             return true;
         }
+        leavers.requireAnswers(stores);
         stores.forEach((id, status) -> {
             if (rooms.computeIfAbsent(id, _ -> new FullStoreWatch(id, clockNanos))
                     .isStuck(status)) {

@@ -4,6 +4,7 @@ import almanac.client.Almanac;
 import almanac.client.ClientOptions;
 import almanac.client.JsonTree;
 import almanac.client.UnavailableException;
+import almanac.engine.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -35,6 +37,18 @@ final class Watch {
 
         boolean says(NodeConfig node, String flag) {
             return of(node).path(flag).asBoolean(false);
+        }
+
+        /** Whether the node is ready, or lacks nothing for that but room for its share of the store. */
+        boolean isReadyButForRoom(NodeConfig node) {
+            return says(node, "ready") || says(node, "ready_but_for_room");
+        }
+
+        /** By id. */
+        Map<String, JsonTree> ofStores(ClusterConfig cluster) {
+            Map<String, JsonTree> stores = new TreeMap<>();
+            cluster.with(Role.STORE).forEach(store -> stores.put(store.id(), of(store)));
+            return stores;
         }
     }
 

@@ -111,9 +111,12 @@ final class MembershipCommands {
         @Parameters(paramLabel = "ID", description = "The node.")
         String id = "";
 
+        @Option(names = "--lost", description = "The store node is gone for good: don't wait to copy from it.")
+        boolean lost;
+
         @Override
         void apply(Membership membership) throws IOException, InterruptedException {
-            NodeConfig node = membership.remove(id);
+            NodeConfig node = membership.remove(id, lost);
             output.result(
                     Map.of("node", id),
                     () -> "Removed " + id + ". Its folder, " + node.dir() + ", is yours to delete.");

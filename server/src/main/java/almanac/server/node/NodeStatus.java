@@ -119,12 +119,16 @@ final class NodeStatus {
     }
 
     private boolean isReady() {
+        return isReadyButForRoom() && (store == null || store.isReady());
+    }
+
+    private boolean isReadyButForRoom() {
         return door.isOpen()
                 && identity.refusal() == null
                 && engine.isReady()
                 && folders.isSound()
                 && (pointer == null || pointer.isReady())
-                && (store == null || store.isReady());
+                && (store == null || store.hasCompared());
     }
 
     /** Tasks only. */
@@ -152,6 +156,7 @@ final class NodeStatus {
         }
         if (store != null) {
             details.put("store", store.status());
+            details.put(StandIns.READY_BUT_FOR_ROOM, isReadyButForRoom());
         }
         Committer committer = engine.committer();
         if (committer != null) {

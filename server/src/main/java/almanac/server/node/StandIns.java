@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param reports of the nodes that answered in time. One that didn't stands in for none, but may only be slow
  */
 record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
+    /** A detail of a store node's report. */
+    static final String READY_BUT_FOR_ROOM = "ready_but_for_room";
+
     Set<String> ready() {
         return those(Report::ready);
     }
@@ -35,22 +38,24 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
     }
 
     /**
-     * Whether every table and object stays available without the node.
+     * Whether every table and object stays available without the node, if one that has no room for its repairs counts as ready.
      *
      * @param exposure null if no node could say
      */
     boolean canSpareButForRepairs(NodeConfig node, @Nullable Exposure exposure) {
-        return node.roles().stream().allMatch(role -> canSpare(node, role, exposure));
+        Predicate<Report> standsIn =
+                report -> report.ready() || Boolean.TRUE.equals(report.details().get(READY_BUT_FOR_ROOM));
+        return node.roles().stream().allMatch(role -> canSpare(node, role, standsIn, exposure));
     }
 
-    /** The same, and no other store node lacks an object that this one may hold. */
+    /** The same with ready nodes alone, and no other store node lacks an object that this one may hold. */
     boolean canSpare(NodeConfig node, @Nullable Exposure exposure) {
-        return canSpareButForRepairs(node, exposure)
+        return node.roles().stream().allMatch(role -> canSpare(node, role, Report::ready, exposure))
                 && (!node.has(Role.STORE)
                         || those(report -> backlog(report) > 0).stream().allMatch(node.id()::equals));
     }
 
-    private boolean canSpare(NodeConfig node, Role role, @Nullable Exposure exposure) {
+    private boolean canSpare(NodeConfig node, Role role, Predicate<Report> standsIn, @Nullable Exposure exposure) {
         List<NodeConfig> peers = cluster.with(role);
         List<String> others = peers.stream()
                 .map(NodeConfig::id)
@@ -58,7 +63,7 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
                 .toList();
         List<Report> standIns = others.stream()
                 .map(reports::get)
-                .filter(report -> report != null && report.ready())
+                .filter(report -> report != null && standsIn.test(report))
                 .toList();
         // One that has just come back is too slow to take on another's work as well.
         if ((role == Role.COMMIT || role == Role.SERVE) && standIns.stream().anyMatch(Report::warmingUp)) {

@@ -37,14 +37,14 @@ final class LaneServer implements AutoCloseable {
     static final int WRITERS = 32;
     private static final long MAX_SENDER_PAUSE_MILLIS = 15_000;
 
-    /** What both lanes serve. A node takes puts and serves what it has, but vouches for no absence until it has compared itself with every peer. */
+    /** What both lanes serve. A node takes puts and serves what it has, but vouches for no absence until it knows what it holds, and has compared itself with every peer. */
     record Node(
             LocalObjects objects,
             LocalReads reads,
             Puller puller,
             BooleanSupplier recovered,
             BooleanSupplier inDoubt,
-            BooleanSupplier compared,
+            BooleanSupplier vouches,
             Missed missed,
             Supplier<Wire.RepairLag> lag) {}
 
@@ -148,7 +148,7 @@ final class LaneServer implements AutoCloseable {
 
     /** Whether what this node lacks proves anything. Without a mark it may stand in for the folder that the caller knew. */
     private boolean vouchesTo(HttpServerRequest request) {
-        return (network.era() != null || !PeerNetwork.expectsMark(request)) && node.compared.getAsBoolean();
+        return (network.era() != null || !PeerNetwork.expectsMark(request)) && node.vouches.getAsBoolean();
     }
 
     private Buffer answer(HttpServerRequest request, Buffer body) throws IOException {
@@ -262,7 +262,8 @@ final class LaneServer implements AutoCloseable {
     /** A large object goes out unread, by sendfile. The receiver verifies it, and reports a corrupt one. */
     private void send(HttpServerRequest request, String name) throws IOException {
         boolean vouches = vouchesTo(request) && !node.missed.has(name);
-        if (node.objects.catalog().find(name) instanceof Stored.InFile file) {
+        if (node.objects.catalog().find(name) instanceof Stored.InFile file
+                && !file.seal().isUnreadable()) {
             FileChannel channel;
             try {
                 channel = FileChannel.open(file.path());

@@ -34,7 +34,7 @@ final class LargeObjectFiles {
         this.bulkSyncs = bulkSyncs;
     }
 
-    /** The objects from earlier runs. One whose header is unreadable stays known, so that reads report it corrupt. */
+    /** The objects from earlier runs. One whose header is unreadable stays known, and each read tries that again. */
     List<Stored.InFile> recover() throws IOException {
         List<Stored.InFile> found = new ArrayList<>();
         for (Path path : Disk.durableFiles(folder)) {
@@ -85,7 +85,7 @@ final class LargeObjectFiles {
         try (FileChannel channel = FileChannel.open(path)) {
             return Seal.read(name, header -> header.put(Disk.readOrCorrupt(channel, 0, Seal.HEADER_BYTES)));
         } catch (CorruptFileException e) {
-            return Seal.unreadable(name);
+            return Seal.unreadable(name, Files.size(path));
         }
     }
 }

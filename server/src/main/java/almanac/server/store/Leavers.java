@@ -12,14 +12,12 @@ import java.util.stream.Stream;
 
 /**
  * The store nodes that have left this node's list and still run. Puts under the old list count them in their majorities, so one of them may have
- * the only replica that a lost disk leaves. They are followed like any peer until a command has seen that list struck. Any thread.
+ * the only replica that a lost disk leaves. They are followed like any peer until a command has seen that list struck,
+ * however long they are silent: no node can tell that its disk is not an old one, so only the operator can give one up. Any thread.
  */
 public final class Leavers {
     /** By id, since cluster.json no longer has their addresses. `cluster remove` writes it before that file. */
     public static final Family<NodeConfig> FAMILY = Family.of("leaving-store/", NodeConfig.class);
-
-    /** A node that cluster.json doesn't name can't start again, so one that won't show its objects counts as a lost disk. */
-    private static final long LOST_AFTER_MILLIS = 10_000;
 
     private final List<Replica> probed = new CopyOnWriteArrayList<>();
     private final Function<Replica, PeerFollower> follow;
@@ -43,12 +41,11 @@ public final class Leavers {
         }
     }
 
-    /** Without those that count as lost. */
     Stream<PeerFollower> followers() {
-        return followers.stream().filter(follower -> follower.silentMillis() < LOST_AFTER_MILLIS);
+        return followers.stream();
     }
 
-    /** Tries the next in turn, also one that counts as lost. Blocks, and is called again and again by one thread. */
+    /** Tries the next in turn. Blocks, and is called again and again by one thread. */
     void catchUp() throws IOException {
         List<PeerFollower> all = followers;
         if (!all.isEmpty()) {

@@ -33,6 +33,8 @@ final class LocalObjects implements AutoCloseable {
     private static final String FORMAT_AND_LOCK = "format-1";
 
     private final Catalog catalog = new Catalog();
+    private final HiddenRecords hidden = new HiddenRecords(record ->
+            publish(record, old -> old == null || record.seal().supersedes(old.seal())));
     private final RecentObjects recent;
     private final Set<LogFile> logFiles = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> arriving = new ConcurrentHashMap<>();
@@ -99,6 +101,7 @@ final class LocalObjects implements AutoCloseable {
         for (Stored stored : found) {
             publish(stored, old -> old == null || !old.seal().supersedes(stored.seal()));
         }
+        hidden.watch(logFiles);
     }
 
     /** Never blocks. The condition is asked, once the object is durable, about what has its name then. */
@@ -190,6 +193,10 @@ final class LocalObjects implements AutoCloseable {
 
     Catalog catalog() {
         return catalog;
+    }
+
+    HiddenRecords hidden() {
+        return hidden;
     }
 
     DiskSpace space() {

@@ -27,7 +27,7 @@ final class LocalReads {
     private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
 
     /** Others give data up when told that it is corrupt, so a disk's error must outlast this many rounds to count as that. */
-    private static final int ROUNDS_OF_DOUBT = 60;
+    static final int ROUNDS_OF_DOUBT = 60;
 
     private static final ThreadLocal<ByteBuffer> SCRATCH =
             ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(16 * Seal.BLOCK_BYTES));
@@ -116,7 +116,7 @@ final class LocalReads {
         });
     }
 
-    private static boolean diskAnswersFor(Path file) {
+    static boolean diskAnswersFor(Path file) {
         try (FileChannel channel = FileChannel.open(file)) {
             PageCache.writeBack(file);
             PageCache.forget(file, 0);
@@ -183,7 +183,7 @@ final class LocalReads {
                 && !(Files.isDirectory(file.path().resolveSibling(".")) && Files.notExists(file.path()));
     }
 
-    private static Wire.Answer readPatiently(Stored stored, Reading reading) throws IOException {
+    private Wire.Answer readPatiently(Stored stored, Reading reading) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
                 return read(stored, reading);
@@ -202,19 +202,24 @@ final class LocalReads {
                 || failure instanceof NoSuchFileException);
     }
 
-    private static Wire.Answer read(Stored stored, Reading reading) throws IOException {
-        if (stored.seal().isUnreadable()) {
-            throw new CorruptFileException("its header is corrupt, or from a newer release");
-        }
+    private Wire.Answer read(Stored stored, Reading reading) throws IOException {
         return switch (stored) {
             case Stored.InLog record ->
                 reading.from(record.seal(), record.file().channel(), LogFile.sealedAt(record));
             case Stored.InFile file -> {
                 try (FileChannel channel = FileChannel.open(file.path())) {
-                    yield reading.from(file.seal(), channel, 0);
+                    yield reading.from(file.seal().isUnreadable() ? readSeal(file, channel) : file.seal(), channel, 0);
                 }
             }
         };
+    }
+
+    /** What kept the header from being read at the start may have passed. */
+    private Seal readSeal(Stored.InFile file, FileChannel channel) throws IOException {
+        Seal seal = Seal.read(file.seal().name(), Disk.from(channel, 0));
+        // What is left over has the same file, so nothing is freed.
+        catalog.add(new Stored.InFile(seal, file.path()), file::equals);
+        return seal;
     }
 
     private void report(Stored stored, Exception cause) {

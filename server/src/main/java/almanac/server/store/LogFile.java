@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -67,8 +69,10 @@ final class LogFile {
     private int zeroedTo;
     private volatile int size;
     private volatile boolean finished;
-    /** Whether it may hold records that this run doesn't know of. The disk may give them another day, so the file stays. */
-    private volatile boolean partlyUnknown;
+    /** They may hide records that this run doesn't know of. The disk may give them yet, so the file stays. Replaced, and never changed. */
+    private volatile BitSet unreadSectors = new BitSet();
+    /** While there are unread sectors, the positions of the live records that have been found. */
+    private final Set<Integer> found = new HashSet<>();
 
     LogFile(Path path, FileChannel channel) {
         String name = path.getFileName().toString();
@@ -155,7 +159,25 @@ final class LogFile {
 
     /** The live records of a file that was just opened. What is left of deleted and torn ones is wiped later. */
     List<Stored.InLog> recover() throws IOException {
-        return scan(unwiped::add, () -> partlyUnknown = true);
+        List<Stored.InLog> live = scan(unwiped::add, sectors -> unreadSectors = sectors);
+        if (isPartlyUnknown()) {
+            live.forEach(record -> found.add(record.position()));
+        }
+        return live;
+    }
+
+    /** Hands on the live records that were hidden by sectors which the disk now gives. One thread. */
+    void recoverHidden(Consumer<Stored.InLog> publish) throws IOException {
+        if (unreadSectors.stream().anyMatch(this::canRead)) {
+            BitSet stillUnread = new BitSet();
+            for (Stored.InLog record : scan(unwiped::add, stillUnread::or)) {
+                if (found.add(record.position())) {
+                    publish.accept(record);
+                }
+            }
+            // Only now may the file be taken for dead.
+            unreadSectors = stillUnread;
+        }
     }
 
     /**
@@ -163,16 +185,15 @@ final class LogFile {
      * write and is left out; an earlier one was synced, so it stays known and is reported as corrupt when it is read.
      */
     List<Stored.InLog> scan() throws IOException {
-        return scan(_ -> {}, () -> {});
+        return scan(_ -> {}, _ -> {});
     }
 
-    private List<Stored.InLog> scan(Consumer<Remains> toWipe, Runnable onBadSector) throws IOException {
+    private List<Stored.InLog> scan(Consumer<Remains> toWipe, Consumer<BitSet> onBadSectors) throws IOException {
         ByteBuffer bytes;
         try {
             bytes = Disk.readOrCorrupt(channel, 0, size);
         } catch (CorruptFileException _) {
-            onBadSector.run();
-            return salvage(toWipe);
+            return salvage(toWipe, onBadSectors);
         }
         List<Stored.InLog> records = decodeAll(bytes);
         int lastGroup = lastGroup(bytes, records);
@@ -204,13 +225,12 @@ final class LogFile {
     }
 
     /** The records whose headers can be read. One that touches a bad sector is never taken for torn. */
-    private List<Stored.InLog> salvage(Consumer<Remains> toWipe) throws IOException {
+    private List<Stored.InLog> salvage(Consumer<Remains> toWipe, Consumer<BitSet> onBadSectors) throws IOException {
         ByteBuffer bytes = ByteBuffer.allocate(size);
         BitSet badSectors = new BitSet();
         for (int at = 0; at < size; at += SECTOR_BYTES) {
             try {
-                int length = Math.min(SECTOR_BYTES, size - at);
-                bytes.put(at, Disk.readOrCorrupt(channel, at, length), 0, length);
+                bytes.put(at, readSector(at / SECTOR_BYTES).array());
             } catch (CorruptFileException e) {
                 badSectors.set(at / SECTOR_BYTES);
                 if (badSectors.cardinality() > Math.max(1, size / SECTOR_BYTES / 2)) {
@@ -218,6 +238,7 @@ final class LogFile {
                 }
             }
         }
+        onBadSectors.accept(badSectors);
         LOG.warn("{} has {} unreadable sectors; a peer must supply what was there", path, badSectors.cardinality());
         List<Stored.InLog> live = new ArrayList<>();
         List<Stored.InLog> records = decodeAll(bytes);
@@ -236,6 +257,20 @@ final class LogFile {
             }
         }
         return live;
+    }
+
+    private ByteBuffer readSector(int sector) {
+        int at = sector * SECTOR_BYTES;
+        return Disk.readOrCorrupt(channel, at, Math.min(SECTOR_BYTES, size - at));
+    }
+
+    private boolean canRead(int sector) {
+        try {
+            readSector(sector);
+            return true;
+        } catch (CorruptFileException _) {
+            return false;
+        }
     }
 
     /** Written in place, so it works on a full disk. Not synced: a power cut may bring the object back. */
@@ -308,12 +343,16 @@ final class LogFile {
         finished = true;
     }
 
+    boolean isPartlyUnknown() {
+        return !unreadSectors.isEmpty();
+    }
+
     boolean isDead() {
-        return finished && !partlyUnknown && liveBytes.get() == 0;
+        return finished && !isPartlyUnknown() && liveBytes.get() == 0;
     }
 
     boolean isSparse() {
-        return finished && !partlyUnknown && liveBytes.get() < size / 4;
+        return finished && !isPartlyUnknown() && liveBytes.get() < size / 4;
     }
 
     FileChannel channel() {

@@ -174,7 +174,7 @@ final class PeerFollower {
     }
 
     /** For how long the peer has left probes, or calls for a page, without an answer. */
-    long silentMillis() {
+    private long silentMillis() {
         Long asked = askedNanos;
         return Math.max(
                 peer.silentMillis(), asked == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - asked));

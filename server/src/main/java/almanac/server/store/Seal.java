@@ -68,9 +68,11 @@ record Seal(String name, int length, long putAtMillis, int digest) {
         }
     }
 
-    /** Stands in for a corrupt header. Any real seal supersedes it. */
-    static Seal unreadable(String name) {
-        return new Seal(name, 0, Long.MIN_VALUE, -1);
+    /** Stands in for a header that is corrupt or can't be read, with the length that the file's size implies. Any real seal supersedes it. */
+    static Seal unreadable(String name, long sealedBytes) {
+        long rest = sealedBytes - HEADER_BYTES;
+        long length = rest - 4 * Math.ceilDiv(rest, BLOCK_BYTES + 4);
+        return new Seal(name, (int) Math.clamp(length, 0, (long) ObjectRules.MAX_OBJECT_BYTES), Long.MIN_VALUE, -1);
     }
 
     /** Lists the object for a node that has no copy to read. The real seal supersedes it, so nobody takes it for a replica. */

@@ -92,7 +92,7 @@ public final class StoreService implements AutoCloseable {
                 pull -> copies.pull(placement.node(pull.source()), pull.name()),
                 () -> recovered,
                 inDoubt,
-                this::hasCompared,
+                () -> hasCompared() && !objects.hidden().areInDoubt(),
                 new Missed(this::allFollowers),
                 () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
         prompt = new LaneServer(Lane.PROMPT, served, network);
@@ -135,8 +135,8 @@ public final class StoreService implements AutoCloseable {
         return hasCompared() && allFollowers().allMatch(PeerFollower::isReconciled);
     }
 
-    /** The same, but for the objects that it has {@link Missed}. */
-    private boolean hasCompared() {
+    /** The same, but for the objects that it has {@link Missed} for lack of room. */
+    public boolean hasCompared() {
         return recovered && !inDoubt.getAsBoolean() && allFollowers().allMatch(PeerFollower::hasCompared);
     }
 
@@ -234,7 +234,9 @@ public final class StoreService implements AutoCloseable {
         }
         repeat("store-follow-leavers", () -> hasCompared() ? repairMillis : RECONCILE_RETRY_MILLIS, leavers::catchUp);
         repeat("store-space", () -> MEASURE_MILLIS, objects::freeDeadLogs);
-        repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(folder.resolve(Disk.IDENTITY_FILE)));
+        Path another = folder.resolve(Disk.IDENTITY_FILE);
+        repeat("store-reread", () -> repairMillis, () -> reads.rereadUnreadable(another));
+        repeat("store-reread-logs", () -> repairMillis, () -> objects.hidden().reread(another));
         repeat("store-replace", () -> repairMillis, upkeep::replaceCorrupt);
         repeat("store-compact", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::compactLogs);
         repeat("store-strays", () -> TIDY_EVERY_REPAIRS * repairMillis, upkeep::dropStrays);

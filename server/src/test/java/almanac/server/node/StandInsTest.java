@@ -39,6 +39,16 @@ class StandInsTest {
     }
 
     @Test
+    void storeThatLacksOnlyRoomStandsInOnlyIfRepairsAreLeftAside() {
+        Report full = new Report(false, false, 0, 1, List.of(), Map.of(StandIns.READY_BUT_FOR_ROOM, true));
+        StandIns standIns = new StandIns(cluster(Role.STORE), Map.of("a", SOUND, "b", SOUND, "c", full));
+        NodeConfig node = standIns.cluster().node("a");
+
+        assertThat(standIns.canSpare(node, null)).isFalse();
+        assertThat(standIns.canSpareButForRepairs(node, null)).isTrue();
+    }
+
+    @Test
     void storeIsWeakIfItLacksObjectsOrRoom() {
         Map<String, Report> reports = Map.of("a", SOUND, "b", report(1, true), "c", report(0, false));
         assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).containsExactlyInAnyOrder("b", "c");

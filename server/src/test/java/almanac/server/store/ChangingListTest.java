@@ -55,7 +55,7 @@ class ChangingListTest {
     }
 
     @Test
-    void leaverThatAnswersProbesAndNothingElseIsGivenUp(@TempDir Path folder) {
+    void leaverThatAnswersProbesAndNothingElseIsReportedAndCanBeGivenUp(@TempDir Path folder) {
         try (StoreCluster cluster = new StoreCluster(folder, 2, Map.of()).startAll()) {
             NodeConfig leaver = cluster.config().nodes().getLast();
             NodeConfig withoutBulkLane = new NodeConfig(
@@ -74,7 +74,11 @@ class ChangingListTest {
             cluster.node(0).heedLeavers(List.of(withoutBulkLane));
 
             assertThat(cluster.node(0).isReady()).isFalse();
-            StoreCluster.await("the leaver counts as lost", cluster.node(0)::isReady);
+            StoreCluster.await(
+                    "the leaver is reported",
+                    () -> cluster.node(0).status().get("cut_off_from").equals(List.of(leaver.id())));
+            cluster.node(0).heedLeavers(List.of());
+            assertThat(cluster.node(0).isReady()).isTrue();
         }
     }
 

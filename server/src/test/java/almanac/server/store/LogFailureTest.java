@@ -120,6 +120,40 @@ class LogFailureTest {
     }
 
     @Test
+    void recordsThatReadErrorsHidAtTheStartAreInDoubtUntilTheyAreFound() throws IOException {
+        List<Stored.InLog> records = fillAndFailASector();
+        List<Stored.InLog> found = new ArrayList<>(log.recover());
+        HiddenRecords hidden = new HiddenRecords(found::add);
+        hidden.watch(List.of(log));
+        hidden.reread(path);
+        assertThat(found).hasSizeLessThan(records.size());
+        assertThat(hidden.areInDoubt()).isTrue();
+
+        disk.badSector = -4096;
+        hidden.reread(path);
+        assertThat(found).containsExactlyInAnyOrderElementsOf(records);
+        assertThat(hidden.areInDoubt()).isFalse();
+        assertThat(log.isPartlyUnknown()).isFalse();
+    }
+
+    @Test
+    void sectorThatStaysBadEndsTheDoubtAndIsStillTried() throws IOException {
+        List<Stored.InLog> records = fillAndFailASector();
+        List<Stored.InLog> found = new ArrayList<>(log.recover());
+        HiddenRecords hidden = new HiddenRecords(found::add);
+        hidden.watch(List.of(log));
+        for (int round = 0; round < 60; round++) {
+            assertThat(hidden.areInDoubt()).isTrue();
+            hidden.reread(path);
+        }
+        assertThat(hidden.areInDoubt()).isFalse();
+
+        disk.badSector = -4096;
+        hidden.reread(path);
+        assertThat(found).containsExactlyInAnyOrderElementsOf(records);
+    }
+
+    @Test
     void tornRecordIsLeftOutThoughAnotherSectorIsBad() throws IOException {
         while (log.size() < 3 * 4096) {
             append("object" + log.size());
@@ -141,6 +175,15 @@ class LogFailureTest {
 
         assertThat(reads.range(new Wire.Range("sound", 0, 1)).found()).isEqualTo(Wire.Found.YES);
         assertThat(reads.corrupt()).isEmpty();
+    }
+
+    private List<Stored.InLog> fillAndFailASector() throws IOException {
+        List<Stored.InLog> records = new ArrayList<>();
+        while (log.size() < 4 * 4096) {
+            records.add(append("object" + records.size()));
+        }
+        disk.badSector = 4096;
+        return records;
     }
 
     private Stored.InLog append(String name) throws IOException {

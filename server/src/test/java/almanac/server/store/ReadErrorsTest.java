@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import almanac.reference.KnownBug;
+import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A drop or an overwrite gives up what the store calls corrupt. Here a folder stands for a file that fails every read. */
 class ReadErrorsTest {
@@ -63,6 +68,34 @@ class ReadErrorsTest {
     }
 
     @Test
+    void headerThatCouldNotBeReadAtTheStartProvesNoLoss() throws IOException {
+        byte[] sealed = Files.readAllBytes(object);
+        object = Files.move(object, object.resolveSibling("object_0000000000000001"));
+        failReads(object);
+        Catalog catalog = recover();
+        assertThat(foundAfter(59)).isEqualTo(Wire.Found.UNREADABLE);
+        assertThat(foundAfter(1)).isEqualTo(Wire.Found.CORRUPT);
+
+        Files.delete(object);
+        Files.write(object, sealed);
+        assertThat(found()).isEqualTo(Wire.Found.YES);
+        assertThat(catalog.list("", "", 2)).containsExactly(Seal.verified("object", ByteBuffer.wrap(sealed)));
+        assertThat(reads.corrupt()).isEmpty();
+    }
+
+    /** The cleaner reads as much of a pack as is listed, and deletes it once its segment has that much. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4095, 4096, 4097, 600_000})
+    void objectWithoutAHeaderIsListedWithItsLength(int length) throws IOException {
+        Files.write(
+                object.resolveSibling("object_0000000000000001"),
+                new byte[new Seal("object", length, 0, 0).sealedBytes()]);
+
+        assertThat(recover().list("", "", 2)).extracting(Seal::length).containsExactly(length);
+        assertThat(found()).isEqualTo(Wire.Found.CORRUPT);
+    }
+
+    @Test
     void lackOfPermissionProvesNoLoss() throws IOException {
         Files.setPosixFilePermissions(object, Set.of());
         assumeFalse(Files.isReadable(object), "root may read anything");
@@ -81,6 +114,14 @@ class ReadErrorsTest {
 
         assertThat(found()).isEqualTo(Wire.Found.YES);
         assertThat(meanwhile).isEqualTo(Wire.Found.UNREADABLE);
+    }
+
+    private Catalog recover() throws IOException {
+        Catalog catalog = new Catalog();
+        BulkSyncs syncs = new BulkSyncs(StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())));
+        new LargeObjectFiles(folder.resolve("large"), syncs).recover().forEach(file -> catalog.add(file, _ -> true));
+        reads = new LocalReads(catalog);
+        return catalog;
     }
 
     private static void failReads(Path file) throws IOException {

@@ -1,0 +1,115 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Ports;
+import almanac.client.Almanac;
+import almanac.client.Csv;
+import almanac.engine.Role;
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
+import almanac.server.pointer.PointerService;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FullStoreAdditionTest {
+    /** Each has a large file. With so many, none of four nodes holds nearly all. */
+    private static final int TABLES = 64;
+
+    private static final int ROWS = 20_000;
+
+    private Installation almanac;
+
+    @BeforeEach
+    void start(@TempDir Path home) throws Exception {
+        almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,commit,build,serve"
+                + " 127.0.0.1=store".repeat(3));
+        ClusterConfig config = set("store_repair_millis", 200);
+        PointerService.format(config, config.nodes().getFirst());
+        cluster().up();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster().retire();
+    }
+
+    @Test
+    void newNodeRelievesOneThatRestartedWithNoRoomForItsShare() throws Exception {
+        cluster().kill("store-3");
+        upload();
+        ClusterConfig config = set("store_capacity_bytes", dataBytesOf("store-1"));
+        cluster().down();
+        for (NodeConfig node : config.nodes()) {
+            cluster().launch(node.id());
+        }
+        Installation.await("store-3 lacks only room, and the others nothing", () -> {
+            Installation.Result status = almanac.run("status --json --dir data");
+            return !status.out().isBlank()
+                    && status.json()
+                                    .path("nodes")
+                                    .valueStream()
+                                    .filter(node -> node.path("id").asString().equals("store-3")
+                                            ? node.path("ready_but_for_room").asBoolean(false)
+                                                    && !node.path("ready").asBoolean()
+                                            : node.path("ready").asBoolean())
+                                    .count()
+                            == config.nodes().size();
+        });
+
+        almanac.ok("cluster add --dir data --force store");
+
+        assertThat(cluster().config().with(Role.STORE)).hasSize(4);
+        assertThat(almanac.ok("export acme/t0 --dir data").out().lines()).hasSize(1 + ROWS);
+    }
+
+    private void upload() {
+        ClusterConfig config = cluster().config();
+        Random random = new Random(1);
+        Csv rows = Csv.of(IntStream.range(0, ROWS)
+                .mapToObj(row -> row + "," + random.nextLong() + random.nextLong() + random.nextLong() + "\n")
+                .collect(Collectors.joining("", "id,value\n", "")));
+        try (Almanac admin = Almanac.connect(List.of(config.nodes().getFirst().url()), config.adminToken())) {
+            admin.createTenant("acme");
+            IntStream.range(0, TABLES)
+                    .forEach(table -> admin.table("acme/t" + table).replace(rows));
+        }
+    }
+
+    private long dataBytesOf(String id) throws IOException {
+        ClusterConfig config = cluster().config();
+        try (Stream<Path> files = Files.list(config.folderOf(config.node(id)).resolve("store/large"))) {
+            List<Path> data = files.filter(file -> file.getFileName().toString().startsWith("base."))
+                    .toList();
+            assertThat(data).hasSizeGreaterThanOrEqualTo(TABLES);
+            return data.stream().mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+
+    private ClusterConfig set(String name, long value) throws IOException {
+        ClusterConfig config = cluster().config();
+        Map<String, String> settings = new HashMap<>(config.settings());
+        settings.put(name, Long.toString(value));
+        ClusterConfig next = new ClusterConfig(config.folder(), config.nodes(), settings);
+        next.write();
+        return next;
+    }
+
+    private LocalCluster cluster() {
+        return LocalCluster.open(almanac.home().resolve("data"));
+    }
+}
