@@ -19,8 +19,22 @@ import org.jspecify.annotations.Nullable;
  * at any time: that fails the writer's swap, and loses nothing.
  */
 public final class Claims {
-    public record Claim(String node, @Nullable FileRef pinned) {
+    public record Claim(
+            String node, @Nullable FileRef pinned, @Nullable Source source) {
         public static final Family<Claim> FAMILY = Family.of("claim/", Claim.class);
+    }
+
+    /** The table whose rows a claim pins or writes again, with the generation of its pointer before those were read. */
+    public record Source(String table, long generation) {
+        public static Source of(Versioned<Pointer> pointer) {
+            return new Source(pointer.name(), pointer.generation());
+        }
+
+        /** Whether the table has been purged since, and that erasure waits for the claim to be closed. */
+        public boolean holdsUpErasure(Catalog catalog) {
+            Versioned<Erasure> erasure = catalog.read(Erasure.FAMILY, table);
+            return erasure.value() != null && !erasure.get().isDone() && generation < erasure.generation();
+        }
     }
 
     /** Asks a node whether it is still working under a record. */
@@ -68,11 +82,16 @@ public final class Claims {
         calls.answer(Holds.class, call -> held.contains(call.key()));
     }
 
-    public Held open(@Nullable FileRef pinned) {
+    /** For packs and segments, which all tables share. */
+    public Held open() {
+        return open(null, null);
+    }
+
+    public Held open(@Nullable FileRef pinned, @Nullable Source source) {
         Versioned<Claim> absent = catalog.read(Claim.FAMILY, Ids.text(Ids.next(scheduler)));
         hold(absent.key());
         try {
-            catalog.swap(new Transaction().replace(absent, new Claim(self, pinned)));
+            catalog.swap(new Transaction().replace(absent, new Claim(self, pinned, source)));
             Versioned<Claim> opened = catalog.read(Claim.FAMILY, absent.name());
             if (opened.value() == null) {
                 throw ErrorCode.UNAVAILABLE.because("This node was too slow and lost its claim. Try again.");

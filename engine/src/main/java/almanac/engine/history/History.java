@@ -165,8 +165,9 @@ public final class History {
 
     /** Pins a version of a table that existed then. Whoever commits its edits again copies them. */
     public Pinned pin(TableName name, long version) {
+        Claims.Source source = Claims.Source.of(node.pointer(name));
         FileRef stored = unlessExpired(node, name, () -> locateRows(name, version));
-        Claims.Held claim = node.claims().open(stored);
+        Claims.Held claim = node.claims().open(stored, source);
         try {
             // Still retained with the pin in place, so any cleaner either saw it retained or sees the pin.
             return unlessExpired(node, name, () -> {

@@ -31,9 +31,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what no retained snapshot, open upload or writer in flight can name. Age is never the proof:
@@ -47,7 +49,8 @@ import java.util.stream.Stream;
  *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
  * </ul>
  *
- * <p>A round looks at one {@link Window} of the runs, data files and parts. Only the end of an erasure needs a whole pass.
+ * <p>A round looks at one {@link Window} of the runs, data files and parts. It goes on to the next ones, for no longer than its
+ * pause, while an erasure needs them. So it does in its first pass, or frequent restarts would keep it from the last windows.
  *
  * <p>Garbage stays garbage, so two cleaners at once, or one that was paused, do no harm.
  */
@@ -66,6 +69,17 @@ public final class Cleaner {
     /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
     private static final int RELOCATIONS_AT_ONCE = 8;
 
+    /** What was seen beside a window. The erasures were recorded before the listings. */
+    private record Look(
+            Map<Long, List<Listed>> packs,
+            boolean hasAllPacks,
+            Map<Long, List<Listed>> segments,
+            Horizon horizon,
+            Set<Long> open,
+            List<Versioned<Pointer>> pointers,
+            List<Versioned<Erasure>> erasures,
+            boolean onHold) {}
+
     private final Node node;
     private final Writes writes;
     private final Strays strays;
@@ -73,14 +87,12 @@ public final class Cleaner {
     private final Thinning thinning;
     private final Eraser eraser;
     private final Suspects suspects = new Suspects();
+    private final Clearances clearances = new Clearances();
     private Marks marks;
     private long horizonGeneration = -1;
     private long horizonAtMillis;
     private Window.Start nextWindow = Window.Start.OF_PASS;
-    /** The revision after which all of this pass was listed. */
-    private long passAfter;
-    /** No round of this pass has left anything of the erasures below this revision, apart from the segments. */
-    private long cleanBefore;
+    private boolean isInFirstPass = true;
 
     public Cleaner(Node node, Writes writes) {
         this.node = node;
@@ -112,6 +124,21 @@ public final class Cleaner {
     }
 
     private void round() {
+        long deadline = node.nowMillis() + node.settings().cleaningMillis();
+        Look look;
+        do {
+            look = cleanWindow();
+        } while (look != null && (isInFirstPass || clearances.wantMore()) && node.nowMillis() < deadline);
+        if (look != null) {
+            finishRound(look);
+        }
+    }
+
+    /** Null if another cleaner got in the way. */
+    private @Nullable Look cleanWindow() {
+        // Each step is safe without the others, so none that fails holds up the next.
+        Troubles troubles = node.scheduler().troubles();
+        troubles.attempt("close the claims on purged rows", strays::closeThoseHoldingUpErasures);
         long listedAfter = node.catalog().revision();
         // Packs pile up while no cleaner runs. A fold lists those of its claim again.
         long mostPacks = node.settings().cacheBytes() / 4 / LISTED_BYTES;
@@ -127,7 +154,7 @@ public final class Cleaner {
         Map<Long, List<Listed>> bases = window.of(BASES);
         Map<Long, List<Listed>> parts = window.of(PARTS);
         if (!advanceHorizon()) {
-            return;
+            return null;
         }
 
         // Nothing waits between these reads, so they are of one revision.
@@ -143,6 +170,9 @@ public final class Cleaner {
                 .map(claim -> claim.get().pinned())
                 .filter(Objects::nonNull)
                 .toList();
+        Set<String> claimed = strays.holdingUpErasures().stream()
+                .map(claim -> Objects.requireNonNull(claim.get().source()).table())
+                .collect(Collectors.toSet());
 
         Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
         // A purge may keep a table's file, so what it left is known only while the table can be read.
@@ -155,16 +185,13 @@ public final class Cleaner {
                 window.endsPass(),
                 live);
         nextWindow = window.next();
-        passAfter = window.beginsPass() ? listedAfter : passAfter;
-        long wasCleanBefore = window.beginsPass() ? Long.MAX_VALUE : cleanBefore;
-        cleanBefore = 0;
+        isInFirstPass &= !window.endsPass();
         spared.addAll(open);
         Set<Long> unnamed = new TreeSet<>(lasting.keySet());
         unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
 
-        // Each step is safe without the others, so none that fails holds up the next.
-        Troubles troubles = node.scheduler().troubles();
         troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
+        boolean isClean = false;
         if (!onHold) {
             boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
             troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed));
@@ -174,33 +201,41 @@ public final class Cleaner {
             boolean runsAreGone = troubles.attempt(
                     "delete purged runs",
                     () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
-            if (filesAreGone && runsAreGone && hasAllPacks) {
-                // A claim that still has packs may be open, and then its runs were spared.
-                cleanBefore = folder.due(packs).stream().reduce(wasCleanBefore, Math::min);
-            }
-            troubles.attempt(
-                    "erase",
-                    () -> erase(
-                            erasures.stream()
-                                    .filter(erasure -> erasure.generation() <= listedAfter)
-                                    .toList(),
-                            segments,
-                            packs,
-                            horizon,
-                            window.endsPass() ? cleanBefore : 0));
+            isClean = filesAreGone && runsAreGone;
         }
+        List<Versioned<Erasure>> recorded = erasures.stream()
+                .filter(erasure -> erasure.generation() <= listedAfter)
+                .toList();
+        Predicate<Versioned<Erasure>> wasNotSpared = erasure -> !claimed.contains(erasure.name())
+                && erasure.get().formerOwners().stream()
+                        .filter(spared::contains)
+                        .flatMap(owner -> bases.getOrDefault(owner, List.of()).stream())
+                        .allMatch(object -> live.keepsDataFile(object.name()));
+        clearances.note(
+                window,
+                recorded.stream().filter(erasure -> !erasure.get().isDone()).toList(),
+                isClean ? wasNotSpared : _ -> false);
         troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
-        for (long claim : folder.due(packs)) {
-            if (!open.contains(claim)) {
+        return new Look(packs, hasAllPacks, segments, horizon, open, pointers, recorded, onHold);
+    }
+
+    /** What is done once a round, however many windows it had. {@link Strays} tells time by that. */
+    private void finishRound(Look look) {
+        Troubles troubles = node.scheduler().troubles();
+        if (!look.onHold()) {
+            troubles.attempt("erase", () -> erase(look));
+        }
+        for (long claim : folder.due(look.packs())) {
+            if (!look.open().contains(claim)) {
                 troubles.attempt("fold packs", ObjectNames.packsOf(claim), () -> folder.fold(claim));
             }
         }
         troubles.attempt("close strays", strays::close);
-        troubles.attempt("release the holders of failed uploads", () -> strays.unplace(pointers));
-        strays.forget(pointers.stream()
-                .filter(pointer -> marks.isVacant(pointer, horizon))
+        troubles.attempt("release the holders of failed uploads", () -> strays.unplace(look.pointers()));
+        strays.forget(look.pointers().stream()
+                .filter(pointer -> marks.isVacant(pointer, look.horizon()))
                 .toList());
-        relocate(horizon.relocation().expiredBefore());
+        relocate(look.horizon().relocation().expiredBefore());
     }
 
     private static Map<Long, List<Listed>> joined(List<Map<Long, List<Listed>>> listings) {
@@ -210,24 +245,19 @@ public final class Cleaner {
         return all;
     }
 
-    private void erase(
-            List<Versioned<Erasure>> erasures,
-            Map<Long, List<Listed>> segments,
-            Map<Long, List<Listed>> packs,
-            Horizon horizon,
-            long endBefore) {
-        long oldestMidPass = erasures.stream()
-                .filter(erasure -> !erasure.get().isDone() && erasure.generation() > passAfter)
-                .map(erasure -> erasure.get().revision())
-                .reduce(Long.MAX_VALUE, Math::min);
-        eraser.dropSuperseded(erasures, segments);
-        boolean packsAreGone = eraser.eraseLeftOut(erasures, folder.leftOut(packs));
+    private void erase(Look look) {
+        List<Versioned<Erasure>> erasures = look.erasures();
+        // A claim is numbered by the revision that opened it, and one that still has packs may have purged rows in
+        // them.
+        long firstWithPacks = folder.due(look.packs()).stream().reduce(Long.MAX_VALUE, Math::min);
+        eraser.dropSuperseded(erasures, look.segments());
+        boolean packsAreSeen = eraser.eraseLeftOut(erasures, folder.leftOut(look.packs())) && look.hasAllPacks();
         eraser.eraseShares(
                 erasures,
-                segments,
-                packsAreGone ? Math.min(endBefore, oldestMidPass) : 0,
+                look.segments(),
+                erasure -> packsAreSeen && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
                 node.nowMillis() + 2 * node.settings().cleaningMillis());
-        eraser.forget(erasures, horizon);
+        eraser.forget(erasures, look.horizon());
     }
 
     /** One by one, since an upload's objects include those of its attempts that failed. */

@@ -113,6 +113,7 @@ public final class Compactor {
 
     private boolean compact(Merge merge) {
         node.catalog().awaitRevision(merge.generation());
+        Claims.Source source = Claims.Source.of(node.pointer(merge.table()));
         Table table = node.table(merge.table());
         int firstEdit = Collections.indexOfSubList(table.snapshot().edits(), merge.inputs());
         boolean isOfFile = Collections.indexOfSubList(table.base().file().differences(), merge.inputs()) >= 0;
@@ -140,7 +141,7 @@ public final class Compactor {
                 return at.version() >= expiredBefore;
             };
         };
-        try (Output output = new Output(new Label(merge.table(), merge.generation()))) {
+        try (Output output = new Output(new Label(merge.table(), merge.generation()), source)) {
             Run run = isOfFile
                     ? merge(node, FileLayer.layersOf(merge.inputs()), table.hash(), output::objects, Sieve.ALL)
                     : merge(node, Run.layers(merge.inputs()), table.hash(), output::objects, sieve);
@@ -191,16 +192,18 @@ public final class Compactor {
     /** Opens a claim only if the output needs objects of its own. */
     private final class Output implements AutoCloseable {
         private final Label label;
+        private final Claims.Source source;
         private Claims.@Nullable Held claim;
         private @Nullable ObjectWriter objects;
 
-        Output(Label label) {
+        Output(Label label, Claims.Source source) {
+            this.source = source;
             this.label = label;
         }
 
         ObjectWriter objects() {
             if (objects == null) {
-                claim = node.claims().open(null);
+                claim = node.claims().open(null, source);
                 objects = new ObjectWriter(node, claim.id(), 0).labelled(label);
             }
             return objects;

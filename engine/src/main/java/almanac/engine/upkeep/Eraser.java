@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -123,10 +124,13 @@ final class Eraser {
      * that are done count too, since a late put may bring a segment that they have not seen.
      *
      * @param segments listed after these erasures were recorded, and after the packs
-     * @param endBefore only erasures below this revision may end. It is at most the first claim that still had packs then
+     * @param mayEnd whether an erasure has nothing left outside these segments
      */
     void eraseShares(
-            List<Versioned<Erasure>> erasures, Map<Long, List<Listed>> segments, long endBefore, long untilMillis) {
+            List<Versioned<Erasure>> erasures,
+            Map<Long, List<Listed>> segments,
+            Predicate<Versioned<Erasure>> mayEnd,
+            long untilMillis) {
         if (!isMidway || pass.stream().allMatch(erasure -> erasure.get().isDone())) {
             if (!revisionsByTag(pass)
                     .entrySet()
@@ -164,7 +168,7 @@ final class Eraser {
         });
         if (left.isEmpty()) {
             List<Versioned<Erasure>> ended = pass.stream()
-                    .filter(erasure -> !erasure.get().isDone() && erasure.get().revision() < endBefore)
+                    .filter(erasure -> !erasure.get().isDone() && mayEnd.test(erasure))
                     .toList();
             Tasks.forEach(
                     scheduler,
@@ -314,12 +318,21 @@ final class Eraser {
             return null;
         }
         boolean isAlone = true;
+        AlmanacException doubt = null;
         for (Listed form : older) {
-            if (isSuperseded(form, saved)) {
-                scheduler.await(store.delete(List.of(form.name())));
-            } else {
-                isAlone = false;
+            try {
+                if (isSuperseded(form, saved)) {
+                    scheduler.await(store.delete(List.of(form.name())));
+                } else {
+                    isAlone = false;
+                }
+            } catch (AlmanacException e) {
+                // The forms after it go all the same.
+                doubt = requireLoss(e);
             }
+        }
+        if (doubt != null) {
+            throw doubt;
         }
         return isAlone ? new Form(next, saved) : null;
     }

@@ -104,7 +104,7 @@ final class Folder {
      * segment is saved, so this one gets a name that no other put has.
      */
     private void saveWithGaps(long claim, Map<Listed, byte[]> sound) {
-        try (Claims.Held unique = node.claims().open(null)) {
+        try (Claims.Held unique = node.claims().open()) {
             save(ObjectNames.nextForm(ObjectNames.segment(claim), unique.id()), join(sound));
         }
     }

@@ -84,6 +84,25 @@ final class Strays {
                 .map(Versioned::unchanged));
     }
 
+    /** The claims of exports, merges and folds that began before a purge of their table, and the purge's own. */
+    List<Versioned<Claims.Claim>> holdingUpErasures() {
+        Catalog catalog = node.catalog();
+        return catalog.stream(Claims.Claim.FAMILY, "", "")
+                .filter(claim -> claim.get().source() instanceof Claims.Source source && source.holdsUpErasure(catalog))
+                .toList();
+    }
+
+    /** They would keep purged rows for as long as their holders like. */
+    void closeThoseHoldingUpErasures() {
+        List<Versioned<Claims.Claim>> claims = holdingUpErasures();
+        Tasks.forEach(
+                node.scheduler(),
+                claims.size(),
+                SWAPS_AT_ONCE,
+                index -> node.catalog()
+                        .swap(new Transaction().delete(claims.get(index).unchanged())));
+    }
+
     /**
      * Lets go of names that hold nothing any more, unless they have been written to since. One that was a table must
      * keep its version. It does so in its pointer, so that it needs no object and is never moved again.

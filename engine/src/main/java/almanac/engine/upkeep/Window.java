@@ -45,8 +45,8 @@ final class Window {
         return start.owner() <= owner && owner <= lastOwner;
     }
 
-    boolean beginsPass() {
-        return start.owner() == 0;
+    long firstOwner() {
+        return start.owner();
     }
 
     boolean endsPass() {

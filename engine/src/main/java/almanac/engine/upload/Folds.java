@@ -179,6 +179,7 @@ public final class Folds {
     }
 
     private boolean fold(TableName name) {
+        Claims.Source source = Claims.Source.of(node.pointer(name));
         Table table = node.table(name);
         FileLayer file = table.base().file();
         if (!DifferenceRoom.of(file, node.sizes()).isFoldDue()
@@ -189,7 +190,7 @@ public final class Folds {
         if (!file.rowSet().isEmpty()) {
             LOG.info("Folding {} bytes of differences into the file of {}", Run.bytes(file.differences()), name);
         }
-        try (Claims.Held claim = node.claims().open(null)) {
+        try (Claims.Held claim = node.claims().open(null, source)) {
             CompletableFuture<FileLayer> folded =
                     node.scheduler().spawn(() -> rewrite(name, table, file, claim, false));
             while (!node.scheduler().awaitDone(folded, WATCH_MILLIS)) {

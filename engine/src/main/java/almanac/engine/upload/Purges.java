@@ -104,8 +104,9 @@ public final class Purges {
         // Another purge may have erased rows that this one has kept.
         PointerStore.Condition noOtherPurge =
                 node.catalog().read(Erasure.FAMILY, name.toString()).unchanged();
-        var pointer = node.pointer(name).get();
-        try (Claims.Held claim = node.claims().open(pointer.snapshot())) {
+        var record = node.pointer(name);
+        var pointer = record.get();
+        try (Claims.Held claim = node.claims().open(pointer.snapshot(), Claims.Source.of(record))) {
             return node.damage()
                     .explaining(name, () -> rewrite(name, node.snapshots().at(pointer), request, claim, noOtherPurge));
         } catch (MissingObjectException _) {

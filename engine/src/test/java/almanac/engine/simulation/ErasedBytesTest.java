@@ -10,6 +10,7 @@ import almanac.engine.Cbor;
 import almanac.engine.Ids;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
+import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -120,9 +122,104 @@ class ErasedBytesTest {
             scene.cluster.objects.lose(
                     scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).snapshot());
             restartAll(scene);
-            awaitDone(scene);
+            scene.outside.sleep(MINUTES);
 
             assertThat(scene.cluster.objects.names("base/")).isNotEmpty().isEqualTo(kept);
+            scene.drop();
+            awaitDone(scene);
+        });
+    }
+
+    /** The cleaner can't tell then whether the purge has kept the file. */
+    @Test
+    void erasureDoesNotEndWhileItsFilesAreSparedForItsUnreadableTable() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(20, "1"));
+            List<String> purged = scene.cluster.objects.names("base/");
+            scene.delete("k0");
+            purge(scene, "purge");
+            scene.cluster.objects.lose(
+                    scene.cluster.pointers.get(Pointer.FAMILY, TABLE.toString()).snapshot());
+            restartAll(scene);
+            scene.outside.sleep(MINUTES);
+
+            assertThat(scene.cluster.objects.names("base/")).containsAll(purged);
+            assertThat(isDone(scene, TABLE)).isFalse();
+
+            scene.drop();
+            awaitDone(scene);
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(purged);
+        });
+    }
+
+    /** With later uploads, only the export's pin still names its file. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void stalledExportKeepsNoPurgedFile(int laterUploads) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(200, "1"));
+            List<String> purged = scene.cluster.objects.names("base/");
+            CompletableFuture<Export> export = scene.export(null, Scene.HOUR_MILLIS);
+            scene.outside.sleep(1000);
+            IntStream.range(0, laterUploads).forEach(upload -> scene.replace("", file(200, "later" + upload)));
+            scene.delete("k0");
+
+            purge(scene, "purge");
+            awaitDone(scene);
+
+            assertThat(export).isNotDone();
+            assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(purged);
+            assertThat(scene.rows()).hasSize(199);
+        });
+    }
+
+    @Test
+    void exportsOfAnotherTableAndFromAfterThePurgeKeepTheirPins() {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(200, "1"));
+            scene.send(scene.upload(OTHER, "", file(200, "1")));
+            scene.front.serve(engine -> {
+                new Export(scene.outside, Scene.HOUR_MILLIS).read(engine, OTHER, null);
+                return true;
+            });
+            scene.outside.sleep(1000);
+            scene.delete("k0");
+            purge(scene, "purge");
+            scene.export(null, Scene.HOUR_MILLIS);
+
+            awaitDone(scene);
+
+            assertThat(scene.cluster.pointers.names(Claims.Claim.FAMILY))
+                    .filteredOn(name -> scene.cluster
+                                    .pointers
+                                    .get(Claims.Claim.FAMILY, name)
+                                    .pinned()
+                            != null)
+                    .hasSize(2);
+        });
+    }
+
+    /** A merge has saved its label and one run, and its builder still holds the claim. */
+    @Test
+    void slowMergeKeepsNoPurgedRun() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,secret");
+            long owner = scene.call(engine -> engine.node()
+                    .claims()
+                    .open(null, Claims.Source.of(engine.node().pointer(TABLE)))
+                    .id());
+            scene.cluster.objects.overwrite(Label.nameOf(owner), Cbor.encode(new Label(TABLE, owner)));
+            scene.cluster.objects.overwrite(
+                    ObjectNames.of(new Address.Stored(Address.Kind.RUN, owner, 0)), "secret".getBytes(ISO_8859_1));
+            scene.delete("k");
+
+            purge(scene, "purge");
+            awaitDone(scene);
+
+            assertThat(holding(scene, "secret")).isEmpty();
         });
     }
 
@@ -150,6 +247,8 @@ class ErasedBytesTest {
             awaitDone(scene);
 
             assertThat(scene.cluster.objects.names("")).doesNotContain(run).contains(label);
+            scene.passHours(26);
+            scene.cluster.within(MINUTES, "the label is swept", () -> !scene.cluster.objects.isSaved(label));
         });
     }
 
@@ -250,6 +349,30 @@ class ErasedBytesTest {
             scene.outside.sleep(MINUTES);
 
             assertThat(scene.cluster.objects.names(first)).contains(fuller).doesNotContain(first);
+        });
+    }
+
+    /** The damaged form is longer, so it stays. */
+    @Test
+    void soundFormIsErasedBehindADamagedOneThatStays() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", file(2, "1"));
+            scene.send(scene.upload(OTHER, "", "id,a", "k,1"));
+            scene.send(scene.edit(OTHER, Edit.Op.PUT, "k", "a=secret"));
+            scene.send(scene.edit(OTHER, Edit.Op.DELETE, "k"));
+            awaitSegment(scene);
+            String first = holding(scene, "secret").getFirst();
+            byte[] whole = scene.cluster.objects.saved(first);
+            scene.cluster.objects.overwrite(ObjectNames.nextForm(first, 1), whole);
+            bringBackDamaged(scene, first, new byte[whole.length + 1]);
+
+            scene.call(engine -> engine.builder().purges().purge(OTHER, new Caller("", "purge")));
+            scene.outside.sleep(MINUTES);
+
+            assertThat(holding(scene, "secret")).isEmpty();
+            assertThat(scene.cluster.objects.names(first)).hasSize(2).contains(first);
+            assertThat(isDone(scene, OTHER)).isFalse();
         });
     }
 
@@ -559,7 +682,7 @@ class ErasedBytesTest {
 
     private static long closedClaim(Scene scene) {
         return scene.call(engine -> {
-            try (var claim = engine.node().claims().open(null)) {
+            try (var claim = engine.node().claims().open()) {
                 return claim.id();
             }
         });
@@ -599,13 +722,11 @@ class ErasedBytesTest {
     }
 
     private static void awaitDone(Scene scene, TableName table) {
-        scene.cluster.within(
-                MINUTES,
-                "the erasure is done",
-                () -> scene.cluster
-                        .pointers
-                        .get(Erasure.FAMILY, table.toString())
-                        .isDone());
+        scene.cluster.within(MINUTES, "the erasure is done", () -> isDone(scene, table));
+    }
+
+    private static boolean isDone(Scene scene, TableName table) {
+        return scene.cluster.pointers.get(Erasure.FAMILY, table.toString()).isDone();
     }
 
     private static void restartAll(Scene scene) {

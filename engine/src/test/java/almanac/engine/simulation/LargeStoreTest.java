@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Caller;
 import almanac.engine.Cbor;
+import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Pointer;
@@ -13,12 +14,13 @@ import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.Label;
 import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
-import almanac.reference.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store has several times as many runs or data files as the cleaner holds at once, which here is 256 of a kind. */
 class LargeStoreTest {
@@ -120,7 +122,6 @@ class LargeStoreTest {
 
     /** By default an hour has 120 rounds. */
     @Test
-    @KnownBug("slow-pass")
     void purgedRunGoesWithinTheRoundsOfAnHour() {
         Scene.largeForADay(scene -> {
             scene.replace("", file(20, "1"));
@@ -138,6 +139,84 @@ class LargeStoreTest {
 
             assertThat(scene.cluster.objects.names(run)).as("the purged run").isEmpty();
         });
+    }
+
+    @Test
+    void lastWindowIsReachedThoughTheBuildersRestartEveryOtherRound() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            Network.Hold cleaning = scene.network.holdRequests(Scene.starting("list"));
+            leave(scene, Address.Kind.RUN, 10 * 256);
+            String file = nameOf(Address.Kind.BASE, Long.MAX_VALUE - 1);
+            scene.outside.await(put(scene, file, new byte[1]));
+            cleaning.release();
+
+            for (int restart = 0; restart < 6; restart++) {
+                scene.cluster.with(Role.BUILD).forEach(Machine::crash);
+                scene.cluster.with(Role.BUILD).forEach(Machine::start);
+                scene.outside.sleep(2 * scene.cluster.settings.cleaningMillis());
+            }
+
+            assertThat(scene.cluster.objects.names(file)).isEmpty();
+        });
+    }
+
+    /** Each time the segment can be read again at another point of a pass. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void erasureThatWaitsOnlyForASegmentTakesOneWindowARoundAndEndsWithThatSegment(int laterRounds) {
+        Scene.largeForADay(scene -> {
+            long round = scene.cluster.settings.cleaningMillis();
+            scene.auditor.stop();
+            leave(scene, Address.Kind.RUN);
+            scene.send(scene.upload(new TableName("acme", "other"), "", file(2, "1")));
+            scene.outside.sleep(5 * round);
+            String segment = scene.cluster.objects.names(ObjectNames.SEGMENTS).getFirst();
+            scene.replace("", file(2, "1"));
+            scene.cluster.objects.condemn(segment);
+            purge(scene);
+            scene.outside.sleep(12 * round);
+            List<String> listings = new ArrayList<>();
+            scene.network.watch(message -> {
+                if (message.what().startsWith("list " + ObjectNames.prefix(Address.Kind.PART))) {
+                    listings.add(message.what());
+                }
+            });
+
+            scene.outside.sleep((4 + laterRounds) * round);
+            assertThat(isDone(scene)).isFalse();
+            assertThat(listings).hasSizeBetween(1, 5 + laterRounds);
+            scene.cluster.objects.mend(segment);
+
+            scene.cluster.within(round + round / 2, "the erasure is done", () -> isDone(scene));
+        });
+    }
+
+    /** All windows are through in the first round, while the committer still writes to the claim that has the rows. */
+    @Test
+    void erasureWaitsForThePacksOfAnOlderClaim() {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            leave(scene, Address.Kind.RUN);
+            scene.replace("", file(2, "1"));
+            scene.put("k0", "a=2");
+            List<String> packs = scene.cluster.objects.names(ObjectNames.PACKS);
+            scene.delete("k0");
+
+            purge(scene);
+            scene.cluster.within(600_000, "the erasure is done", () -> isDone(scene));
+
+            assertThat(packs).isNotEmpty();
+            assertThat(scene.cluster.objects.names(ObjectNames.PACKS)).doesNotContainAnyElementsOf(packs);
+        });
+    }
+
+    private static void purge(Scene scene) {
+        scene.call(engine -> engine.builder().purges().purge(TABLE, new Caller("", "purge")));
+    }
+
+    private static boolean isDone(Scene scene) {
+        return scene.cluster.pointers.get(Erasure.FAMILY, TABLE.toString()).isDone();
     }
 
     private static List<String> leave(Scene scene, Address.Kind kind) {
