@@ -28,12 +28,12 @@ Still held whole: the segments, at one for each claim; about 40 bytes for each o
 
 ## Cost
 
-A pass takes a round for each window, so a builder of 512 MB needs 25 minutes for 800,000 runs. Deletions wait up to that long, and erasures two or three times as long. A store of one window is cleaned as before.
+A pass takes a round for each window, so a builder of 512 MB needs 25 minutes for 800,000 runs. Deletions wait up to that long, and erasures waited two or three times as long, until [a later fix](slow-pass-of-the-cleaner.md), which also replaced the rule for their end. A store of one window is cleaned as before.
 
 ## Test
 
 The simulation's stories with a small cache have windows of 64 objects. With 8, as a trial, three of them broke no rule but had garbage left at their deadline, and passed when given longer.
 
-`LargeStoreTest`: its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out. No test covers the rule about an older claim's packs across windows.
+`LargeStoreTest`: its first test fails without windows, and two others failed when the rules for suspects and erasures were taken out.
 
 On a cluster with windows of 256 objects, 350 of 700 tables were dropped, and the other 350 then exported whole.

@@ -21,7 +21,7 @@ A run is known as a purged table's by its owner's label, which was deleted with 
 
 The cleaner remembers which forms of segments it has seen to be clean, and applies all recorded erasures to any other. Labels stay until the usual sweep. They hold a table's name and a revision.
 
-A put that is on its way can't be counted, so nothing is pending until it lands, and it is erased within two rounds after that. One that lands after the history has passed the purge waits for the sweep.
+A put that is on its way can't be counted, so nothing is pending until it lands, and it is erased afterwards: a pack within two rounds, and a run when [the cleaner's pass](cleaner-lists-the-whole-store.md) reaches its owner, at one window a round. One that lands after the history has passed the purge waits for the sweep.
 
 ## Cost
 
@@ -29,4 +29,4 @@ While a purge is on record, 30 hours by default, a builder that takes up the cle
 
 ## Tests
 
-In `ErasedBytesTest`, `claimsOnlyPackThatLandsAfterTheErasureIsErased` and `runThatLandsAfterTheErasureIsDeleted` failed before the fix. `runsGoThoughTheirLabelGrowsBetweenItsListingAndItsRead` now asserts that the label stays.
+In `ErasedBytesTest`, `claimsOnlyPackThatLandsAfterTheErasureIsErased` and `runThatLandsAfterTheErasureIsDeleted` failed before the fix. `runsGoThoughTheirLabelGrowsBetweenItsListingAndItsRead` now asserts that the label stays, and that it is swept once the history has passed.

@@ -1,0 +1,40 @@
+# An erasure ended while the cleaner spared purged files
+
+Names: erase-spared
+State: fixed
+
+## Who found it
+
+An independent reader, which is a model, suspected it for pins. Another model showed and fixed it, and found the other two cases.
+
+## How it showed
+
+`erasure.pending_tables` fell to 0, and purged rows stayed in the store:
+
+- in the data files of an export that began before the purge, for as long as its reader liked;
+- in the runs of a merge whose claim was still open;
+- in the table's former data files, while its snapshot could not be read.
+
+## Cause
+
+A round counted as clean if no deletion had failed, whatever it had spared. A claim didn't say which table it was for.
+
+## Fix
+
+The claims of pins, merges, folds and purges name their table and its pointer's generation. The cleaner closes those from before a pending erasure, which is safe at any time, and a window doesn't count for the erasure while one is open.
+Nor does it count if a data file of the table's former owners was spared on suspicion.
+
+Not covered: while a snapshot can't be read, data files that no table named at the purge, such as a failed upload's, are spared and don't keep the erasure pending. Nothing says whose they are.
+
+## Cost
+
+- A claim's record has a new field, `source`. Older records lack it, and are closed as strays after an upgrade. No backup holds claims, and the format's number had already risen for this release.
+- An export that began before a purge is now cut off whenever it still needs a purged file, as the docs allow.
+- If a table can't be read just after its purge, the erasure stays pending until it is mended, dropped or overwritten, even if the purge kept the file.
+
+## Tests
+
+In `ErasedBytesTest`, `stalledExportKeepsNoPurgedFile` and `erasureDoesNotEndWhileItsFilesAreSparedForItsUnreadableTable` failed before the fix. `slowMergeKeepsNoPurgedRun` opens the claim itself, and failed when claims named no table.
+`exportsOfAnotherTableAndFromAfterThePurgeKeepTheirPins` guards the others.
+
+`fileThatAPurgeKeptIsSparedWhileItsOwnTableCannotBeRead` waited for the erasure's end before it looked. It now waits for 20 rounds, looks, and has the erasure end after a drop.
