@@ -88,7 +88,10 @@ final class Strays {
     List<Versioned<Claims.Claim>> holdingUpErasures() {
         Catalog catalog = node.catalog();
         return catalog.stream(Claims.Claim.FAMILY, "", "")
-                .filter(claim -> claim.get().source() instanceof Claims.Source source && source.holdsUpErasure(catalog))
+                .filter(claim -> {
+                    Claims.Source source = claim.get().source();
+                    return source != null && source.holdsUpErasure(catalog);
+                })
                 .toList();
     }
 
