@@ -9,7 +9,7 @@ An independent reader, which is a model, suspected it for pins. Another model sh
 
 ## How it showed
 
-`erasure.pending_tables` fell to 0, and purged rows stayed in the store:
+In the simulation, the erasure ended and purged rows stayed in the store:
 
 - in the data files of an export that began before the purge, for as long as its reader liked;
 - in the runs of a merge whose claim was still open;
@@ -38,3 +38,5 @@ In `ErasedBytesTest`, `stalledExportKeepsNoPurgedFile` and `erasureDoesNotEndWhi
 `exportsOfAnotherTableAndFromAfterThePurgeKeepTheirPins` guards the others.
 
 `fileThatAPurgeKeptIsSparedWhileItsOwnTableCannotBeRead` waited for the erasure's end before it looked. It now waits for 20 rounds, looks, and has the erasure end after a drop.
+
+On a cluster with a slow reader of an export, the purged files went in the first round after the purge, and the export was cut off. The bug itself was not shown there: before the fix they went after 60 and 96 s, when that export had been cut off too, for a cause that was not traced.
