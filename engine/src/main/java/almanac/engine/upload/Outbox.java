@@ -2,19 +2,28 @@ package almanac.engine.upload;
 
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What all of a builder's uploads have packed and not yet saved. It keeps that within a bound. Tasks only. */
-final class Outbox {
+public final class Outbox {
     private final Scheduler scheduler;
     private final long limitBytes;
     private final Signal emptied = new Signal();
+    /** A place for each file that waits, in the order in which they came. */
+    private final Deque<Object> line = new ArrayDeque<>();
+
+    /** Of the files that have passed the first in the line. */
+    private long passedBytes;
+
     private long gatheredBytes;
     private long waitingBytes;
     private long savingBytes;
 
-    Outbox(Scheduler scheduler, long limitBytes) {
+    public Outbox(Scheduler scheduler, long limitBytes) {
         this.scheduler = scheduler;
         this.limitBytes = limitBytes;
     }
@@ -36,12 +45,21 @@ final class Outbox {
         return gatheredBytes + waitingBytes > limitBytes / 2;
     }
 
-    /** Waits until so many more bytes may be on their way to the store, and runs the work that takes them there. */
-    <T> CompletableFuture<T> send(long bytes, Supplier<T> save) {
+    /**
+     * Waits until so many more bytes may be on their way to the store, and runs the work that takes them there. Files that fit
+     * pass one that doesn't, until they add up to the bound.
+     */
+    public <T> CompletableFuture<T> send(long bytes, Supplier<T> save) {
         waitingBytes += bytes;
-        while (savingBytes > 0 && savingBytes + bytes > limitBytes / 2) {
-            emptied.awaitUntil(scheduler, () -> savingBytes == 0 || savingBytes + bytes <= limitBytes / 2, 1000);
+        Object place = new Object();
+        line.add(place);
+        BooleanSupplier mayGo = () -> (savingBytes == 0 || savingBytes + bytes <= limitBytes / 2)
+                && (passedBytes < limitBytes || place.equals(line.peek()));
+        while (!mayGo.getAsBoolean()) {
+            emptied.awaitUntil(scheduler, mayGo, 1000);
         }
+        passedBytes = place.equals(line.peek()) ? 0 : passedBytes + bytes;
+        line.remove(place);
         waitingBytes -= bytes;
         savingBytes += bytes;
         emptied.raise();

@@ -17,6 +17,9 @@ final class TextMemory {
     private long gatheredBytes;
     private long queuedBytes;
 
+    /** Since a reader last got room. */
+    private long takenBytes;
+
     /** Each thread's own buffers take about two chunks more. */
     TextMemory(long memoryBytes, int threads) {
         chunkBytes = Math.clamp(memoryBytes / 8 / threads, 64 << 10, 4 << 20);
@@ -30,11 +33,15 @@ final class TextMemory {
 
     /**
      * Null if a reader that has so much queued may take in more text, and otherwise a future after which to ask again. One
-     * whose chunks nobody takes stops only itself.
+     * whose chunks nobody takes stops only itself. Small uploads don't ask, and may keep the memory full, so one reader with
+     * nothing queued gets a turn whenever as much as the whole budget has been taken.
      */
     synchronized @Nullable CompletableFuture<Void> awaitRoom(long ownBytes) {
         // Gathered text alone stops nobody: it may belong to senders that have stalled.
-        if (queuedBytes == 0 || (ownBytes < limitBytes / 2 && gatheredBytes + queuedBytes < limitBytes)) {
+        if (queuedBytes == 0
+                || (ownBytes < limitBytes / 2 && gatheredBytes + queuedBytes < limitBytes)
+                || (ownBytes == 0 && takenBytes >= limitBytes)) {
+            takenBytes = 0;
             return null;
         }
         if (change == null) {
@@ -55,6 +62,7 @@ final class TextMemory {
             gatheredBytes += gatheredChange;
             queuedBytes += queuedChange;
             if (queuedChange < 0) {
+                takenBytes -= queuedChange;
                 waiting = change;
                 change = null;
             }
