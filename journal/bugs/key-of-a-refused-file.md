@@ -28,7 +28,7 @@ The simulation's model now holds these refusals to one outcome too.
 ## Cost
 
 A mended file takes a new key, which is an upgrade step. So does the whole of a gzip file that was first sent truncated, in a complete request. A long file that can't be parsed is refused up to 2 s later.
-Damage that stops the parser more than 2 s before the body's end counts as the file's fault: the sound file then gets 422, and takes a new key. A part is not read on, so there any such damage does.
+Damage that stopped the parser more than 2 s before the body's end, or anywhere in a part, still counted as the file's fault. That was [fixed later](damage-long-before-the-end.md).
 
 ## Tests
 

@@ -44,6 +44,30 @@ class GuardHeadersTest extends ApiContract {
     }
 
     @Test
+    void partThatIsDamagedLongBeforeItsEndLeavesItsKeyFree() throws IOException {
+        String part = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString() + "/parts/1";
+        String text = manyRows(200_000);
+        byte[] file = text.getBytes(UTF_8);
+        byte[] damaged = text.replaceFirst("price", "prize").getBytes(UTF_8);
+        Http plain = http.with("Idempotency-Key", "plain").with("Content-Digest", crc32c(file));
+        plain.send("PUT", part, damaged).fails(400, "digest_mismatch");
+        plain.send("PUT", part, file).ok();
+
+        Http zstd = http.with("Idempotency-Key", "zstd").with("Content-Encoding", "zstd");
+        byte[] zipped = Zstd.compress(damaged);
+        zstd.send("PUT", part, Arrays.copyOf(zipped, zipped.length - 1)).fails(400, "invalid_csv");
+        zstd.send("PUT", part, Zstd.compress(file)).ok();
+
+        byte[] gzipped = gzip(file, 1);
+        Http gzip = http.with("Idempotency-Key", "gzip")
+                .with("Content-Encoding", "gzip")
+                .with("Content-Digest", crc32c(gzipped));
+        gzip.send("PUT", part, gzip(damaged, 1)).fails(400, "digest_mismatch");
+        gzip.send("PUT", part, gzipped).ok();
+    }
+
+    @Test
     void digestOfAPartIsOfItsZippedBytes() throws IOException {
         String upload = table + "/uploads/"
                 + http.post(table + "/uploads", "").ok().required("upload").asString();

@@ -25,9 +25,12 @@ public final class NodeLimit {
     /** What a writer is told of a failure that was not saved as its key's outcome. Under a key, this one is no refusal. */
     public static AlmanacException toldTo(Caller writer, AlmanacException failure) {
         return writer.isKeyOwn() && isCauseOf(failure)
-                ? ErrorCode.NODE_TOO_SMALL.because(
-                        "This node can't tell what became of other attempts under this Idempotency-Key. "
-                                + failure.problem().message())
+                ? leftOpen(failure.problem().message())
                 : failure;
+    }
+
+    public static AlmanacException leftOpen(String why) {
+        return ErrorCode.NODE_TOO_SMALL.because(
+                "This node can't tell what became of other attempts under this Idempotency-Key. " + why);
     }
 }

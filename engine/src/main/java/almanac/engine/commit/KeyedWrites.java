@@ -75,7 +75,7 @@ public final class KeyedWrites {
 
     /**
      * What to answer to a write that this node can't hold, and so can't read. The refusal is saved as its key's outcome, so that
-     * no larger node saves another attempt. If the key has an outcome, only such a node can tell whether it is this request's.
+     * no larger node saves another attempt. If the key has the outcome of a request that was read, only such a node can tell whether it is this one.
      */
     public AlmanacException refuseUnread(TableName name, Caller caller, AlmanacException limit) {
         Problem refusal = ErrorCode.TOO_LARGE
@@ -84,7 +84,7 @@ public final class KeyedWrites {
         Operation settle =
                 new Operation.Settle(Request.unread(caller), new Outcome.Refused(refusal), new Transaction().toSwap());
         return committer.apply(name, settle) instanceof Outcome.Refused(Problem problem)
-                        && problem.code() != ErrorCode.IDEMPOTENCY_KEY_REUSED
+                        && problem.code().isRefusal()
                 ? new AlmanacException(problem)
                 : NodeLimit.toldTo(caller, limit);
     }

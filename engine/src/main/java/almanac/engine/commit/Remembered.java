@@ -2,6 +2,7 @@ package almanac.engine.commit;
 
 import almanac.engine.Cbor;
 import almanac.engine.Problem;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.LayerReader;
 import almanac.format.Decoder;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An outcome as a table's runs of outcomes hold it, under an idempotency key or an upload's id.
  *
- * @param digest of its {@link Request}. Null under an upload's id, and where an earlier build stored only the fingerprint.
- *     Empty if the request was {@linkplain Request#unread unread}
+ * @param digest of its {@link Request}. Null under an upload's id, and where an earlier build stored only the fingerprint
  */
 public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome outcome) {
     private static final int IS_COMMITTED = 1;
@@ -101,11 +101,16 @@ public record Remembered(byte @Nullable [] digest, long fingerprint, Outcome out
 
     private boolean isOf(Request request) {
         return digest != null
-                ? digest.length == 0 || Arrays.equals(digest, request.digest())
+                ? Arrays.equals(digest, request.digest()) || Arrays.equals(digest, request.asSent())
                 : fingerprint == request.fingerprint();
     }
 
     Outcome replayFor(Request request) {
-        return isOf(request) ? outcome : new Outcome.Refused(Request.keyReused().problem());
+        if (isOf(request)) {
+            return outcome;
+        }
+        boolean cannotTell = Request.isOfUnread(request.digest()) && !Request.isOfUnread(digest);
+        return new Outcome.Refused(
+                (cannotTell ? NodeLimit.leftOpen("It is too small to read this one.") : Request.keyReused()).problem());
     }
 }

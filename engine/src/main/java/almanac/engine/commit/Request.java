@@ -1,5 +1,7 @@
 package almanac.engine.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.Cbor;
@@ -7,6 +9,7 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Sha256;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.FileFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +17,18 @@ import org.jspecify.annotations.Nullable;
  * Who asked for a write, and how a retry of it is recognised.
  *
  * @param key a hash of the idempotency key
- * @param digest a hash of what was asked, which resists collisions. Null in an upload that an earlier build opened, and
- *     empty if the request was {@link #unread}
+ * @param digest a hash of what was asked, which resists collisions. Null in an upload that an earlier build opened. That of
+ *     an {@link #unread} request is {@code asSent}, which is longer than any other
  * @param fingerprint the hash of it that earlier builds stored with an outcome
  * @param token the id of the writer's token
+ * @param asSent as in {@link Caller}
  */
-public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, String token) {
+public record Request(
+        byte[] key,
+        byte @Nullable [] digest,
+        long fingerprint,
+        String token,
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent) {
     private static final int KEY_BYTES = 16;
     private static final int DIGEST_BYTES = 16;
 
@@ -32,7 +41,8 @@ public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, St
                 keyOf(caller),
                 Arrays.copyOf(Sha256.start().digest(asked), DIGEST_BYTES),
                 Cbor.fingerprintOf(asked),
-                caller.token());
+                caller.token(),
+                caller.asSent());
     }
 
     /**
@@ -42,12 +52,16 @@ public record Request(byte[] key, byte @Nullable [] digest, long fingerprint, St
     public static Request of(Caller caller, Object content, Encoding encoding) {
         Request bare = of(caller, content);
         Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
-        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token);
+        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent);
     }
 
-    /** For a request that its node can't read. Its outcome stands for whatever comes under its key. */
+    /** For a request that its node can't read. Any node knows a retry of it by its bytes. */
     static Request unread(Caller caller) {
-        return new Request(keyOf(caller), new byte[0], 0, caller.token());
+        return new Request(keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null);
+    }
+
+    static boolean isOfUnread(byte @Nullable [] digest) {
+        return digest != null && digest.length > DIGEST_BYTES;
     }
 
     private static byte[] keyOf(Caller caller) {

@@ -21,6 +21,11 @@ public interface Body {
         return Optional.empty();
     }
 
+    /** Whether it fails by its end if it was damaged on its way. */
+    default boolean isChecked() {
+        return false;
+    }
+
     /** Tells of more text that the reader has unzipped from it, and may be holding. Throws 429 if there is no room. */
     default void unzipped(int bytes) {}
 

@@ -1,5 +1,7 @@
 package almanac.engine.upload;
 
+import almanac.engine.ErrorCode;
+import almanac.engine.Problem;
 import almanac.engine.commit.Outcome.BytesRead;
 import almanac.engine.commit.Outcome.BytesRead.Rest;
 import almanac.engine.port.Body;
@@ -58,6 +60,25 @@ final class CountedBody implements Body {
 
     synchronized BytesRead soFar() {
         return new BytesRead(length, crc.getValue(), rest);
+    }
+
+    /**
+     * Whether a refusal may come of damage from the way, which the rest of the body would show. It must then bind no key
+     * before that is read. Only of what is too large is the rest never awaited.
+     */
+    boolean mayYetExplain(Problem refusal) {
+        return body.isChecked()
+                && soFar().length() > 0
+                && Upload.mayRestOnFile(refusal)
+                && refusal.code() != ErrorCode.TOO_LARGE;
+    }
+
+    /** As {@link #skipRestUntil}, however long it takes. */
+    void skipRest() {
+        scheduler.await(takeFromParser());
+        while (soFar().rest() == Rest.UNREAD) {
+            scheduler.await(read(/* isForParser= */ false));
+        }
     }
 
     /**

@@ -103,9 +103,12 @@ final class Intake implements AutoCloseable {
 
     /** Empty if the file is slow or unreadable. Throws if it was cut short, since no refusal may then bind its key. */
     Optional<String> digestWithin(long millis) {
-        return node.scheduler().awaitDone(digesting(), millis)
-                ? Optional.of(digests().sha256()).filter(found -> !found.isEmpty())
-                : Optional.empty();
+        return node.scheduler().awaitDone(digesting(), millis) ? digest() : Optional.empty();
+    }
+
+    /** As {@link #digestWithin}, however long it takes. */
+    Optional<String> digest() {
+        return Optional.of(digests().sha256()).filter(found -> !found.isEmpty());
     }
 
     @Override

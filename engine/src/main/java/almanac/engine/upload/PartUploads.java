@@ -96,6 +96,9 @@ public final class PartUploads {
                     outcome = savePart(table, request, caller.isKeyOwn(), id, number, summed, encoding);
                 }
             } catch (AlmanacException e) {
+                if (caller.isKeyOwn() && counted.mayYetExplain(e.problem())) {
+                    summed.skipRest();
+                }
                 outcome = e.code().isRefusal() && caller.isKeyOwn()
                         ? refuse(table, request, e.problem(), counted.soFar())
                         : null;
@@ -121,10 +124,7 @@ public final class PartUploads {
      */
     private @Nullable Outcome refuse(TableName table, Request request, Problem problem, Outcome.BytesRead read) {
         Outcome earlier = keyed.earlier(table, request);
-        boolean blamesPart = Upload.isFaultOfFile(problem)
-                || problem.code() == ErrorCode.SCHEMA_MISMATCH
-                || problem.code() == ErrorCode.CONFLICT;
-        if (earlier != null || !blamesPart || read.rest() == Outcome.BytesRead.Rest.BROKEN) {
+        if (earlier != null || !Upload.mayRestOnFile(problem) || read.rest() == Outcome.BytesRead.Rest.BROKEN) {
             return earlier;
         }
         Outcome outcome = keyed.once(table, request, _ -> new Outcome.PartRefused(problem, read));

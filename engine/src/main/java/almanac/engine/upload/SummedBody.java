@@ -39,12 +39,17 @@ final class SummedBody implements Body {
         body.unzipped(bytes);
     }
 
-    /** Reads whatever is left. */
-    String digest() {
+    /** Throws if the body breaks, or has broken. */
+    void skipRest() {
         scheduler.await(takeFromParser());
         while (!ended) {
             read();
         }
+    }
+
+    /** Reads whatever is left. */
+    String digest() {
+        skipRest();
         if (digest == null) {
             digest = HexFormat.of().formatHex(sha256.digest());
         }

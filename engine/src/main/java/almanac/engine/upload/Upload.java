@@ -156,6 +156,13 @@ public record Upload(
                 };
     }
 
+    /** Whether other bytes might not have had that refusal, as when a header doesn't fit the table. */
+    static boolean mayRestOnFile(Problem problem) {
+        return isFaultOfFile(problem)
+                || problem.code() == ErrorCode.SCHEMA_MISMATCH
+                || problem.code() == ErrorCode.CONFLICT;
+    }
+
     /** The ids of the tokens that opened and committed it. It is refused if one of them is revoked. */
     public List<String> tokens() {
         return Stream.of(request.token(), progress.committedBy())

@@ -81,7 +81,7 @@ public final class Uploads {
                     return buildAndCommit(workflow, intake, releaseBody);
                 } catch (AlmanacException e) {
                     if (e.code().isRefusal()) {
-                        identify(e.problem(), workflow, intake, counted);
+                        identify(e.problem(), caller, workflow, intake, counted);
                     }
                     throw e;
                 }
@@ -166,12 +166,15 @@ public final class Uploads {
     }
 
     /** Notes which file a refusal is of. If its body turns out to be broken, throws that instead. */
-    private void identify(Problem refusal, UploadWorkflow workflow, Intake intake, CountedBody body) {
+    private void identify(Problem refusal, Caller caller, UploadWorkflow workflow, Intake intake, CountedBody body) {
         long endMillis = node.scheduler().monotonicMillis() + DIGEST_MILLIS;
+        boolean awaitsEnd = caller.isKeyOwn() && workflow.upload().bindsKey() && body.mayYetExplain(refusal);
         try {
-            String digest = intake.digestWithin(DIGEST_MILLIS).orElse(null);
+            String digest = (awaitsEnd ? intake.digest() : intake.digestWithin(DIGEST_MILLIS)).orElse(null);
             if (digest != null) {
                 workflow.setDigest(digest);
+            } else if (awaitsEnd) {
+                body.skipRest();
             } else if (Upload.isFaultOfFile(refusal)) {
                 body.skipRestUntil(endMillis);
             }

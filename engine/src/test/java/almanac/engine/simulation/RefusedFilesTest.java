@@ -13,6 +13,7 @@ import almanac.engine.port.Encoding;
 import almanac.engine.upload.UploadOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,43 @@ class RefusedFilesTest {
             scene.put("k", "a=edited");
 
             assertRefused(ErrorCode.CONFLICT, () -> replace(scene, "on_conflict=refuse", body(MENDED)));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void damageThatShowsLongAfterTheParserStoppedBindsNoKey(boolean isPart, boolean isInHeader) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,first");
+            Consumer<Body> send = sender(scene, isPart);
+            String rest = "more,1\n".repeat(100);
+            Body damaged = checkedLate(
+                    scene,
+                    (isInHeader ? "id,b\nk,1\n" : RAGGED) + rest,
+                    () -> CompletableFuture.failedFuture(ErrorCode.DIGEST_MISMATCH.because("It was changed.")));
+
+            assertRefused(ErrorCode.DIGEST_MISMATCH, () -> send.accept(damaged));
+
+            send.accept(body(MENDED + rest));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,INVALID_CSV", "false,SCHEMA_MISMATCH", "true,INVALID_CSV", "true,SCHEMA_MISMATCH"})
+    void flawOfASlowFileThatProvesWholeBindsItsKey(boolean isPart, ErrorCode fault) {
+        Scene.largeForADay(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,first");
+            Consumer<Body> send = sender(scene, isPart);
+            String rest = "more,1\n".repeat(100);
+            String flawed = (fault == ErrorCode.INVALID_CSV ? RAGGED : "id,b\nk,1\n") + rest;
+            Body slow = checkedLate(scene, flawed, () -> CompletableFuture.completedFuture(new byte[0]));
+
+            assertRefused(fault, () -> send.accept(slow));
+
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> send.accept(body(MENDED + rest)));
+            assertRefused(fault, () -> send.accept(body(flawed)));
         });
     }
 
@@ -191,8 +229,37 @@ class RefusedFilesTest {
     }
 
     private static long put(Scene scene, long id, String key, String text) {
-        return scene.call(engine ->
-                engine.builder().parts().putPart(TABLE, new Caller("", key), id, 1, body(text), Encoding.PLAIN));
+        return put(scene, id, key, body(text));
+    }
+
+    private static long put(Scene scene, long id, String key, Body body) {
+        return scene.call(
+                engine -> engine.builder().parts().putPart(TABLE, new Caller("", key), id, 1, body, Encoding.PLAIN));
+    }
+
+    /** Sends each body under the same key. */
+    private static Consumer<Body> sender(Scene scene, boolean isPart) {
+        if (!isPart) {
+            return body -> replace(scene, "", body);
+        }
+        long id = open(scene, "");
+        return body -> put(scene, id, "part", body);
+    }
+
+    /** With a digest, whose verdict comes ten seconds after the text. */
+    private static Body checkedLate(Scene scene, String text, Supplier<CompletableFuture<byte[]>> verdict) {
+        Body body = ending(text, () -> scene.outside.timer(10_000).thenCompose(_ -> verdict.get()));
+        return new Body() {
+            @Override
+            public CompletableFuture<byte[]> next() {
+                return body.next();
+            }
+
+            @Override
+            public boolean isChecked() {
+                return true;
+            }
+        };
     }
 
     private static void purge(Scene scene) {

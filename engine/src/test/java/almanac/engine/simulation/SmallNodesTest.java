@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.Sha256;
 import almanac.engine.admit.Budget;
+import almanac.engine.admit.NodeLimit;
 import almanac.engine.commit.Edit;
 import almanac.engine.port.Body;
 import almanac.engine.port.Encoding;
@@ -54,6 +56,21 @@ class SmallNodesTest {
             Ask ask = scene.upload(TABLE, "", Scene.file(1, "1"));
             scene.send(ask);
             assertLeftOpen(() -> replace(scene, ask, true, tooWide(scene)));
+        });
+    }
+
+    @Test
+    void largerNodeKnowsTheRequestThatASmallOneCouldNotRead() {
+        Scene.small(scene -> {
+            FairnessTest.makeTables(scene);
+            Caller first = new Caller("", "unread", true, Sha256.of("the batch"));
+            Caller other = new Caller("", "unread", true, Sha256.of("another batch"));
+            AlmanacException limit = NodeLimit.exceeded(1, "Split it.");
+            AlmanacException refusal = scene.call(engine -> engine.tables().refuseUnread(TABLE, first, limit));
+            assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_LARGE);
+
+            assertRefused(ErrorCode.TOO_LARGE, () -> edit(scene, first, List.of(WIDE)));
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> edit(scene, other, List.of(WIDE)));
         });
     }
 

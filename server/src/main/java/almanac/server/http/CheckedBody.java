@@ -48,6 +48,11 @@ final class CheckedBody implements Body {
     }
 
     @Override
+    public boolean isChecked() {
+        return true;
+    }
+
+    @Override
     public Optional<CompletableFuture<Body>> unasked() {
         return body.unasked().map(whole -> whole.thenApply(small -> of(small, digests, workers)));
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.Caller;
+import almanac.engine.Cbor;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
 import almanac.engine.Page;
+import almanac.engine.Sha256;
 import almanac.engine.TableName;
 import almanac.engine.access.Grant;
 import almanac.engine.admit.Charge;
@@ -20,6 +22,8 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -57,6 +61,7 @@ final class Exchange {
     private Routes.@Nullable Entry entry;
     private @Nullable Grant grant;
     private @Nullable Charge charge;
+    private volatile byte @Nullable [] asSent;
     private Fields options = Fields.NONE;
     private Runnable cleanUp = () -> {};
     private boolean bodyInvited;
@@ -168,8 +173,11 @@ final class Exchange {
     }
 
     private Cursors cursors() {
-        List<String> path = segments.stream().map(StrictText::percentDecoded).toList();
-        return new Cursors(path + " " + options.flag("clashes", false));
+        return new Cursors(decodedPath() + " " + options.flag("clashes", false));
+    }
+
+    private List<String> decodedPath() {
+        return segments.stream().map(StrictText::percentDecoded).toList();
     }
 
     Grant grant() {
@@ -214,7 +222,7 @@ final class Exchange {
     Caller caller() {
         String key = request.getHeader(IDEMPOTENCY_KEY);
         if (key != null) {
-            return new Caller(grant().token(), key);
+            return new Caller(grant().token(), key).sentAs(asSent);
         }
         ThreadLocalRandom random = ThreadLocalRandom.current();
         String given = Ids.text(random.nextLong()) + Ids.text(random.nextLong() ^ startNanos);
@@ -251,6 +259,9 @@ final class Exchange {
     private CompletableFuture<Reply> parseHeavy(
             JsonBody body, BodyDigests digests, Function<@Nullable Object, CompletableFuture<Reply>> handler) {
         byte[] bytes = capacity.compute(() -> digests.checked(body.join()));
+        if (!entry().route().isRead() && request.headers().contains(IDEMPOTENCY_KEY)) {
+            asSent = capacity.compute(() -> digestWith(bytes));
+        }
         long more = capacity.compute(() -> StrictJson.bytesToHold(bytes)) - body.chargedBytes();
         if (more > 0) {
             try {
@@ -262,6 +273,18 @@ final class Exchange {
             charge().giveBack(-more);
         }
         return capacity.compute(() -> handler.apply(StrictJson.parse(bytes)));
+    }
+
+    /** Of all that a write with this JSON says. */
+    private byte[] digestWith(byte[] json) {
+        MessageDigest digest = Sha256.start();
+        digest.update(Cbor.canonical(Arrays.asList(
+                request.method().name(),
+                decodedPath(),
+                request.query(),
+                request.headers().getAll(HttpHeaders.IF_MATCH),
+                request.headers().getAll(HttpHeaders.IF_NONE_MATCH))));
+        return digest.digest(json);
     }
 
     /** Only a table saves a refusal under a key. Tasks only. */

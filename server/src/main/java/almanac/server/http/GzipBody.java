@@ -26,6 +26,11 @@ final class GzipBody implements Body {
     }
 
     @Override
+    public boolean isChecked() {
+        return zipped.isChecked();
+    }
+
+    @Override
     public void unzipped(int bytes) {
         if (!charge.pass(bytes)) {
             throw budget.refusal();

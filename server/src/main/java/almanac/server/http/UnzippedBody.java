@@ -54,6 +54,11 @@ final class UnzippedBody implements Body, AutoCloseable {
     }
 
     @Override
+    public boolean isChecked() {
+        return true;
+    }
+
+    @Override
     public synchronized void close() {
         closed = true;
         if (!ended) {
