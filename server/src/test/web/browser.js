@@ -120,15 +120,23 @@ export async function dropFile(fileName, content) {
 /**
  * Holds requests back until the function that it gives is called.
  * @param {RegExp} url
+ * @param {string} [method] of the only requests to hold back
  */
-export async function holdBack(url) {
+export async function holdBack(url, method) {
   let release = () => {};
   const released = new Promise((resolve) => {
     release = () => resolve(null);
   });
-  await page.route(url, (route) => released.then(() => route.continue()));
+  await page.route(url, async (route) => {
+    if (!method || route.request().method() === method) await released;
+    await route.continue();
+  });
   return release;
 }
+
+/** Until the page would let its user leave unasked. */
+export const untilAllIsSent = () =>
+  page.waitForFunction(() => dispatchEvent(new Event("beforeunload", { cancelable: true })));
 
 export async function download() {
   const [file] = await Promise.all([page.waitForEvent("download"), button("Download").click()]);

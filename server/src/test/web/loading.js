@@ -19,6 +19,7 @@ import {
   storedRows,
   tab,
   table,
+  untilAllIsSent,
   visit,
 } from "./browser.js";
 
@@ -36,9 +37,8 @@ export function loading() {
 
   const leftForTwin = () => page.locator(".trail", { hasText: "-twin" }).waitFor();
 
-  /** A write that the page had begun would be over by then. */
   async function assertNothingSaved() {
-    await page.waitForFunction(() => dispatchEvent(new Event("beforeunload", { cancelable: true })));
+    await untilAllIsSent();
     assert.deepEqual(await storedRows(), HOSTS.split("\n").slice(1, -1));
     assert.equal((await cluster.call("GET", `${table}-twin`)).version, 1);
   }
@@ -62,6 +62,26 @@ export function loading() {
     await press(..."pla");
     await arrive();
     await press(..."idx", "Enter");
+    await assertNothingSaved();
+  });
+
+  it("shows the next view only after typing that began without it, whose end would run its shortcuts", async () => {
+    await openTable();
+    await cluster.call("POST", `${table}-twin/replace`, HOSTS);
+    const release = await holdBack(/-twin$/);
+    await page.evaluate((hash) => location.assign(hash), `#/tenants/acme/${name}-twin`);
+    await leftForTwin();
+    // The page's own timer, so that a busy machine makes no pause.
+    const typist = await page.evaluate(() =>
+      window.setInterval(() => dispatchEvent(new KeyboardEvent("keydown", { key: "a" })), 20),
+    );
+    await press(..."/a");
+    release();
+    await page.waitForResponse(/-twin$/);
+    await page.waitForResponse(/-twin$/);
+    await press(..."nna", "Enter");
+    await page.evaluate((timer) => clearInterval(timer), typist);
+    await cell("gold").waitFor();
     await assertNothingSaved();
   });
 
@@ -123,7 +143,6 @@ export function loading() {
   ]) {
     it(`says “${place}” in the question of “${label}”, which stays open over another view`, async () => {
       await visit(address, cluster.adminToken);
-      await page.reload();
       await button(label).click();
       assert.match(await page.getByRole("dialog").innerText(), new RegExp(`${place}\\n`));
     });

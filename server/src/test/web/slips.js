@@ -9,6 +9,7 @@ import {
   colleagueSets,
   dropFile,
   HOSTS,
+  holdBack,
   name,
   openTable,
   page,
@@ -18,6 +19,7 @@ import {
   tab,
   table,
   typeInto,
+  untilAllIsSent,
 } from "./browser.js";
 
 function deferred() {
@@ -65,6 +67,40 @@ export function slips() {
     const { settings } = await cluster.call("GET", table);
     assert.deepEqual([settings.settle_hours, settings.allow_shrink], [1, true]);
     assert.equal(await asksBeforeReload(), false);
+  });
+
+  async function tickOverwriting() {
+    await openTable();
+    await tab("Settings");
+    const box = page.getByLabel("Uploads replace earlier edits by default");
+    await box.check();
+    return box;
+  }
+
+  it("saves a setting that is put back while its first save is slow", async () => {
+    const box = await tickOverwriting();
+    const release = await holdBack(new RegExp(`/${name}$`), "PATCH");
+    await Promise.all([page.waitForRequest((request) => request.method() === "PATCH"), button("Save").click()]);
+    await box.uncheck();
+    await button("Save").click();
+    release();
+    await untilAllIsSent();
+    assert.equal((await cluster.call("GET", table)).settings.overwrite_edits, false);
+    assert.equal(await box.isChecked(), false);
+  });
+
+  it("saves the settings as they were at the click, and keeps a later change as unsaved", async () => {
+    const box = await tickOverwriting();
+    const release = await holdBack(new RegExp(`/${name}$`));
+    await button("Save").click();
+    await box.uncheck();
+    await page.getByLabel("Allow files with far fewer rows").check();
+    release();
+    await see("Settings saved");
+    const { settings } = await cluster.call("GET", table);
+    assert.deepEqual([settings.overwrite_edits, settings.allow_shrink], [true, false]);
+    assert.equal(await box.isChecked(), false);
+    assert.equal(await page.locator("form.unsaved").count(), 1);
   });
 
   it("takes a new number in the settings after a click on a question's answer", async () => {

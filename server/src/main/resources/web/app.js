@@ -11,7 +11,7 @@ import { isAdmin, session, signOut } from "./session.js";
 import { signIn } from "./sign-in.js";
 import { link } from "./table.js";
 import { tablePage } from "./table-page.js";
-import { poll } from "./timing.js";
+import { hasTypedSince, pauseInTyping, poll } from "./timing.js";
 import { tokensPage } from "./tokens-page.js";
 import { nextView } from "./view.js";
 
@@ -53,6 +53,7 @@ async function navigate() {
   main.ariaBusy = "true";
   // The last view would take typing under the new address, and lose its end when the next arrived.
   fill(main, element("p", "muted", "Loading…"));
+  const began = performance.now();
   let page;
   try {
     const names = location.hash.split("/").slice(1).map(decodeURIComponent);
@@ -61,6 +62,8 @@ async function navigate() {
   } catch (error) {
     page = element("div", "stack", errorNote(error), element("div", "actions", button("Try again", navigate)));
   }
+  // The rest of what was typed ahead would run shortcuts.
+  if (hasTypedSince(began)) await pauseInTyping();
   if (signal.aborted) return;
   main.ariaBusy = null;
   fill(main, page);

@@ -3,11 +3,13 @@
 import { write } from "./api.js";
 import { confirm, confirmByName, toast } from "./dialogs.js";
 import { button, choice, element, emptyState, field, form, plainTable, select, tableRow } from "./dom.js";
-import { guardTyping } from "./leaving.js";
+import { guardAgainstLeaving, guardTyping } from "./leaving.js";
+import { inTurn } from "./timing.js";
 import { ON_CLASH } from "./upload-options.js";
 import { currentView, goOn } from "./view.js";
 
 /** @typedef {import("./table.js").Table} Table */
+/** @typedef {{name: string, own: unknown}} Change */
 
 /** @type {Record<string, string>} by the name that the API gives each setting */
 const LABELS = {
@@ -63,8 +65,14 @@ function settingsForm(table, signal) {
   };
   /** @type {Record<string, unknown>} each setting as it was when its field last showed it */
   const seen = {};
+  /** @type {Set<Change[]>} saves that haven't ended. Their fields count as touched, even if they are put back */
+  const underWay = new Set();
+  const saves = inTurn();
+  const isBeingSaved = (/** @type {string} */ name) => [...underWay].flat().some((change) => change.name === name);
   const touched = () =>
-    Object.entries(controls).filter(([name, control]) => name in seen && entered(control) !== seen[name]);
+    Object.entries(controls).filter(
+      ([name, control]) => name in seen && (entered(control) !== seen[name] || isBeingSaved(name)),
+    );
   const stored = (/** @type {string} */ name) =>
     table.description?.settings[/** @type {keyof typeof controls} */ (name)];
 
@@ -72,22 +80,34 @@ function settingsForm(table, signal) {
     for (const [name, control] of Object.entries(controls)) {
       const value = stored(name);
       const untouched = !(name in seen) || entered(control) === seen[name] || entered(control) === value;
-      if (value === undefined || value === seen[name] || !untouched) continue;
+      if (value === undefined || value === seen[name] || !untouched || isBeingSaved(name)) continue;
       seen[name] = value;
       Object.assign(control, typeof value === "boolean" ? { checked: value } : { value });
     }
     markUnsaved();
   };
   const save = async () => {
+    const changes = touched().map(([name, control]) => ({ name, own: entered(control) }));
+    underWay.add(changes);
+    try {
+      await guardAgainstLeaving(saves(() => send(changes)));
+    } finally {
+      underWay.delete(changes);
+      follow();
+    }
+  };
+  const send = async (/** @type {Change[]} */ changes) => {
     await table.refresh();
     if (table.failure) throw table.failure;
-    const changes = touched().map(([name, control]) => ({ name, own: entered(control), theirs: stored(name) }));
-    const contested = changes.filter(({ name, theirs }) => theirs !== seen[name]);
+    const contested = changes
+      .map((change) => ({ ...change, theirs: stored(change.name) }))
+      .filter(({ name, own, theirs }) => theirs !== seen[name] && theirs !== own);
     if (contested.length > 0 && !(await prefersOwn(table, contested))) return;
     await write("PATCH", table.path, {
       body: Object.fromEntries(changes.map(({ name, own }) => [name, own])),
       expects: "copies",
     });
+    for (const { name, own } of changes) seen[name] = own;
     await table.refresh();
     toast("Settings saved");
   };

@@ -31,6 +31,9 @@ addEventListener(
   true,
 );
 
+/** @param {number} moment by `performance.now()` */
+export const hasTypedSince = (moment) => typedAt > moment;
+
 export async function pauseInTyping() {
   while (performance.now() < typedAt + STILL_MILLIS) await pause(typedAt + STILL_MILLIS - performance.now());
 }
