@@ -1,11 +1,11 @@
 # The page saved half a value, or a discarded one, in the table that the user had left
 
-Names: gaps-1
+Names: conn5-1
 State: fixed
 
 ## Who found it
 
-A model, by reading. Another model showed it in Chromium and fixed it.
+A model, by reading. An independent tester, which is a model, showed it on a cluster. Another model fixed it.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ The old view stayed until the new one was ready. Chromium blurs an editor that i
 ## Fix
 
 The old view leaves at once, and an editor whose view has ended saves nothing. Making the view inert was rejected: it would still invite typing, whose end would go to the next view.
+If keys are pressed while a view loads, it is shown only after a pause in them, or `/anna` and Enter could add the row `na`.
 
 A question stays open when the address changes. Those for Clear, Clear all, Purge, Drop, New table and New token now name their tenant and table, as the others did.
 
@@ -26,7 +27,7 @@ Turning a page within a view was sound: an open editor holds the next rows back,
 
 ## Cost
 
-The page is blank below its bar while a view loads, and says "Loading…" after 0.2 s.
+The page is blank below its bar while a view loads, and says "Loading…" after 0.2 s. Keys that are pressed meanwhile do nothing, and delay the view by 0.8 s.
 
 ## Test
 
