@@ -50,7 +50,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A round looks at one {@link Window} of the runs, data files and parts. It goes on to the next ones, for no longer than its
- * pause, while an erasure needs them. So it does in its first pass, or frequent restarts would keep it from the last windows.
+ * pause, while an erasure or a sweep that is due needs them. So it does in its first pass, or frequent restarts would keep it
+ * from the last windows.
  *
  * <p>Garbage stays garbage, so two cleaners at once, or one that was paused, do no harm.
  */
@@ -128,10 +129,21 @@ public final class Cleaner {
         Look look;
         do {
             look = cleanWindow();
-        } while (look != null && (isInFirstPass || clearances.wantMore()) && node.nowMillis() < deadline);
+        } while (look != null
+                && (isInFirstPass || clearances.wantMore() || isSweepDue(look))
+                && node.nowMillis() < deadline);
         if (look != null) {
             finishRound(look);
         }
+    }
+
+    /** The pass must come round to its owners, so the round goes on up to the pass's end. */
+    private boolean isSweepDue(Look look) {
+        long expiredBefore = look.horizon().history().expiredBefore();
+        return nextWindow.owner() > 0
+                && !look.onHold()
+                && node.catalog().list(Sweep.FAMILY, "").stream()
+                        .anyMatch(sweep -> sweep.get().revision() <= expiredBefore);
     }
 
     /** Null if another cleaner got in the way. */

@@ -16,6 +16,7 @@ import almanac.engine.storage.ObjectNames;
 import almanac.format.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,21 @@ class LargeStoreTest {
             assertThat(scene.cluster.objects.names("run/")).doesNotContainAnyElementsOf(runs);
             assertThat(scene.rows()).hasSize(20);
             scene.settle();
+        });
+    }
+
+    @Test
+    void expiredRunsOfManyWindowsDoNotTakeARoundForEach() {
+        Scene.large(scene -> {
+            long round = scene.cluster.settings.cleaningMillis();
+            scene.auditor.stop();
+            scene.outside.sleep(5 * round);
+            List<String> runs = leave(scene, Address.Kind.RUN, 60 * 256);
+
+            scene.outside.sleep(Scene.SHORT_HISTORY_MILLIS + 40 * round);
+
+            assertThat(scene.cluster.objects.names("run/").stream().filter(Set.copyOf(runs)::contains))
+                    .isEmpty();
         });
     }
 
