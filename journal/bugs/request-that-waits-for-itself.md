@@ -27,7 +27,7 @@ One request opened several charges, and `Budget` took the earlier ones for the t
 
 Adding the body to the committer's charge would have been plainer. But it gives 413 for batches that pass through any other node, where the Java client used to take them.
 
-A lookup's keys are also held by its RESP connection, or by the message that relays it. Only the last row covers those, so by reading, a lookup with more keys than that, whose reply is that close to the limit, may still get 429. That was not tried.
+A lookup's keys are also held by its RESP connection, or by the message that relays it. That was [fixed later](lookup-that-waits-for-itself.md).
 
 ## Cost
 

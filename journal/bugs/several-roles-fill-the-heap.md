@@ -18,13 +18,13 @@ Each role took the shares of a node that has no other: half of the heap for tabl
 ## Fix
 
 `HeapShares` has all of them, and they are [smaller with several roles](../../docs/quotas.md#tables-that-a-heap-can-hold). A first try left requests a quarter of the heap. The node then refused tables at 9,107, but near its limit of objects 36 lookups of 3 MB ended it.
-The likely reason is that ZGC gives such buffers whole pages of 2 MB. Requests have an eighth now. In one run the node then reached both limits, took that load with 155 MB in use, and answered 200, 429 or 507. No builder with other roles was run full.
+The likely reason is that ZGC gives such buffers whole pages of 2 MB. Requests have an eighth now. In one run the node then reached both limits, took that load with 155 MB in use, and answered 200, 429 or 507. A builder with other roles was [run full later](several-roles-refuse-large-requests.md).
 
-The shares of a node with one role are unchanged. On paper those of a serving node still pass its heap, if its tables, both caches and its budget are all full at once. That was not run.
+This left the shares of a node with one role unchanged. Those of a serving node passed its heap, and were [cut later](full-serving-node-ends.md).
 
 ## Cost
 
-With several roles, a heap holds a quarter to two fifths as many tables, three eighths as many objects, and a quarter as much cache. The largest request is three eighths of what it was. A builder that is also a pointer or store node has half its former
+With several roles, a heap holds a quarter to two fifths as many tables, three eighths as many objects, and a quarter as much cache. The largest request is three eighths of what it was, [now only on a full node](several-roles-refuse-large-requests.md). A builder that is also a pointer or store node has half its former
 tables and budget, and a fifth of the objects. Not timed.
 
 ## Test

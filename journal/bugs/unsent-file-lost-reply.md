@@ -31,3 +31,6 @@ The tester's script now says UNSURE, since it also mutes the request that opens 
 Another model checked that. The script's own run now ends with exit code 7 before anything is written, which is true, so it never reaches its trigger. The copy is fair, but knows the commit by its query and would miss a second write.
 So the reader made a stricter one from the tester's script. It loses a reply only once the write is saved, whatever the request, saves an edit before the advised run, and wants that edit and its version to stay.
 It too is WRONG on 473963f, with exit code 5, and RIGHT here. The bug is gone.
+
+A third model ran it again, with the same result. The listed script will always say UNSURE: it loses the reply to every POST, and the command now opens an upload, and asks with a digest of zeros, before it commits. It stops at the first of those, with the table unchanged.
+Losing only the replies to `same_as` now stops it early too. With replies lost only once the write is saved, the command exits 8, and the advised run exits 0 with that same version. 473963f exits 5 there.

@@ -63,4 +63,4 @@ A third model took the gaps that the second had left, with the same heaps, on an
 
 - A step that begins before its table's copies are known to be down, or beside copies that are slow, holds its room while it waits. Other tenants' heavy steps can wait behind it. That ends no node.
 - A dropped table keeps its pointer for good. These count toward a full node, which refuses new tables and lives, but toward no tenant's quota.
-- The cleaner's [listing of runs and data files](cleaner-lists-the-whole-store.md) and [the sum of several roles](several-roles-fill-the-heap.md) have been fixed since. Those files say what each leaves.
+- The cleaner's [listing of runs and data files](cleaner-lists-the-whole-store.md) and [the sum of several roles](several-roles-fill-the-heap.md) have been fixed since. So has [the sum on a serving node](full-serving-node-ends.md). Those files say what each leaves.

@@ -1,28 +1,31 @@
 package almanac.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Ports;
+import almanac.server.config.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An idle node saves a request, or says that it is too large. It has a cluster of its own, with a small budget. */
+/** An idle node takes a request, or says that it is too large. It has a cluster of its own, with a small budget. */
 class LoneRequestsTest {
     private static final String TABLES = "/v1/tenants/acme/tables/";
 
     @Test
     void requestNeverWaitsForTheMemoryThatItHoldsItself(@TempDir Path folder) throws Exception {
-        LocalCluster nodes = LocalCluster.create(
-                folder.resolve("cluster"),
-                new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
+        LocalCluster nodes = withSmallBudgets(folder);
         try {
             nodes.up();
             Http committer = new Http(
@@ -57,6 +60,75 @@ class LoneRequestsTest {
                     .fails(413, "too_large");
         } finally {
             nodes.killAll();
+        }
+    }
+
+    @Test
+    void lookupNeverWaitsForItsOwnConnection(@TempDir Path folder) throws Exception {
+        LocalCluster nodes = withSmallBudgets(folder);
+        try {
+            nodes.up();
+            Http committer = new Http(
+                    nodes.config().node("commit-1").url(), nodes.config().adminToken(), Map.of());
+            committer.put("/v1/tenants/acme", "").ok();
+            committer.put(TABLES + "t", "{'key':'k','columns':['k','a']}").ok();
+            String row = "'a':'" + "x".repeat(100_000) + "'";
+            long version =
+                    committer.post(TABLES + "t/edits", batch(1, "put", row)).version();
+            String token = committer
+                    .post("/v1/tenants/acme/tokens", "{'access':'read'}")
+                    .ok()
+                    .required("token")
+                    .asString();
+            NodeConfig server = nodes.config().node("serve-1");
+
+            SoftAssertions.assertSoftly(each -> {
+                each.assertThat(overResp(server, token, version, keys(280, 0)))
+                        .as("rows that nearly fill the budget")
+                        .isEqualTo("+PONG");
+                each.assertThat(overResp(server, token, version, keys(100, 2000)))
+                        .as("rows and long keys")
+                        .isEqualTo("+PONG");
+                each.assertThat(overResp(server, token, version, keys(200, 2000)))
+                        .as("too many of both")
+                        .startsWith("-TOO_LARGE");
+                each.assertThat(overResp(server, token, version, keys(0, 10_000)))
+                        .as("too many long keys")
+                        .startsWith("-TOO_LARGE");
+            });
+        } finally {
+            nodes.killAll();
+        }
+    }
+
+    private static LocalCluster withSmallBudgets(Path folder) throws IOException {
+        return LocalCluster.create(
+                folder.resolve("cluster"),
+                new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
+    }
+
+    private static List<String> keys(int found, int longAndMissing) {
+        return Stream.concat(nCopies(found, "0").stream(), nCopies(longAndMissing, "m".repeat(2000)).stream())
+                .toList();
+    }
+
+    /** The error, or else the last line that comes before the connection ends: that of a PING, if it lasts. */
+    private static String overResp(NodeConfig node, String token, long version, List<String> keys) {
+        String command = Stream.concat(Stream.of("LOOKUP", "acme/t", "" + version), keys.stream())
+                .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
+                .collect(joining("", "*" + (keys.size() + 3) + "\r\n", ""));
+        try (Wire wire = new Wire(node.host(), node.respPort())) {
+            assertThat(wire.send("AUTH " + token + "\r\n").line()).isEqualTo("+OK");
+            String first = wire.send(command).line();
+            if (first.startsWith("-")) {
+                return first;
+            }
+            // Meanwhile the socket fills, and the connection holds what it doesn't take.
+            Thread.sleep(500);
+            String rest = wire.send("PING\r\n").endOutput().rest().strip();
+            return rest.substring(Math.max(rest.lastIndexOf('\n') + 1, rest.length() - 200));
+        } catch (IOException | InterruptedException e) {
+            return e.toString();
         }
     }
 

@@ -2,7 +2,6 @@ package almanac.engine.admit;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
 import java.util.Map;
@@ -39,7 +38,7 @@ public final class Budget {
 
     private final Scheduler scheduler;
     private final String node;
-    private final long bytes;
+    private volatile long bytes;
     private final AtomicLong free;
     /** Only tenants that hold something. */
     private final Map<String, Long> held = new ConcurrentHashMap<>();
@@ -61,6 +60,16 @@ public final class Budget {
 
     public long bytes() {
         return bytes;
+    }
+
+    /** Work that has been let in keeps what it holds, even past a smaller size. Tasks only. */
+    public void resize(long newBytes) {
+        long more = newBytes - bytes;
+        bytes = newBytes;
+        free.addAndGet(more);
+        if (more > 0) {
+            freed.raise();
+        }
     }
 
     public long usedBytes() {
@@ -124,10 +133,9 @@ public final class Budget {
         return failure.code() == ErrorCode.TOO_MANY_REQUESTS;
     }
 
-    /** {@code own} is what the asking charge holds already, and {@code beside} what its request holds under others. */
-    boolean tryTake(String tenant, long own, long beside, long amount) {
-        long others = Math.max(0, held.getOrDefault(tenant, 0L) - own - beside);
-        boolean light = own + amount <= Limits.LIGHT_BYTES;
+    /** {@code own} is what the asking request holds already, under all its charges. */
+    boolean tryTake(String tenant, long own, long amount, boolean light) {
+        long others = Math.max(0, held.getOrDefault(tenant, 0L) - own);
         long leastLeft = light ? others / 2 : Math.max(others, bytes / RESERVED_PART);
         for (long was = free.get(); was - amount >= leastLeft; was = free.get()) {
             if (free.compareAndSet(was, was - amount)) {

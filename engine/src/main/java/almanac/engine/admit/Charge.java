@@ -34,7 +34,17 @@ public final class Charge implements AutoCloseable {
     }
 
     public boolean tryAdd(long amount) {
-        return budget.tryTake(tenant, bytes(), besideBytes, amount) && keep(amount);
+        return tryAddFor(0, amount);
+    }
+
+    /**
+     * For what carries work that has been let in, and holds so many bytes under a charge of its own. It doesn't wait for
+     * those, and counts as light while it is no larger.
+     */
+    public boolean tryAddFor(long workBytes, long amount) {
+        long own = bytes();
+        boolean light = own + amount <= Math.max(Limits.LIGHT_BYTES, workBytes);
+        return budget.tryTake(tenant, own + besideBytes + workBytes, amount, light) && keep(amount);
     }
 
     /** Throws 429 unless there is room now. */
@@ -113,7 +123,8 @@ public final class Charge implements AutoCloseable {
         return budget.refusal();
     }
 
-    AlmanacException refusalOf(long amount) {
+    /** For an amount that found no room: 429, or 413 if an idle node might have none either. */
+    public AlmanacException refusalOf(long amount) {
         return budget.refusalOf(besideBytes + bytes() + amount);
     }
 

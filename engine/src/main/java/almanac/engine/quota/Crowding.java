@@ -38,9 +38,8 @@ public final class Crowding {
                 return;
             }
             Versioned<Full> mark = node.catalog().read(Full.FAMILY, node.id());
-            long records = node.catalog().size() - (mark.value() == null ? 0L : 1L);
             long mostBytes = new HeapShares(heapBytes, rolesOf(node, node.id())).tableBytes();
-            boolean isFull = RECORD_BYTES * records + (long) COPY_BYTES * copies.getAsInt() > mostBytes;
+            boolean isFull = heldBytes(node, copies.getAsInt()) > mostBytes;
             if (isFull) {
                 node.scheduler().troubles().failed(WORK, "", refusal(node.id(), heapBytes));
             } else {
@@ -50,6 +49,12 @@ public final class Crowding {
                 node.catalog().swap(new Transaction().replace(mark, isFull ? new Full(heapBytes) : null));
             }
         });
+    }
+
+    /** What the map's records, but for the node's own mark, and so many copies take of its heap. Tasks only. */
+    public static long heldBytes(Node node, int copies) {
+        long records = node.catalog().size() - (isFull(node, node.id()) ? 1L : 0L);
+        return RECORD_BYTES * records + (long) COPY_BYTES * copies;
     }
 
     /** Whether the node has said that it can take no more copies. Any thread. */

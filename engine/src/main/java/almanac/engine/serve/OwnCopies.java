@@ -40,7 +40,10 @@ final class OwnCopies {
     }
 
     void start() {
-        node.calls().answer(Relayed.class, this::answer);
+        node.calls()
+                .answerBySize(
+                        Relayed.class,
+                        (lookup, messageBytes) -> node.scheduler().spawn(() -> answer(lookup, messageBytes)));
         node.calls().answer(Parcels.Fetch.class, parcels::answer);
     }
 
@@ -86,8 +89,8 @@ final class OwnCopies {
         return allowance.keep(lookup.table(), heavy, bytes -> allowance.charge.add(bytes - heavy.rowsBytes()));
     }
 
-    private Relayed.Reply answer(Relayed lookup) {
-        Charge charge = budget.open(lookup.table().tenant());
+    private Relayed.Reply answer(Relayed lookup, int messageBytes) {
+        Charge charge = budget.openBeside(lookup.table().tenant(), messageBytes);
         try {
             Lookups.chargeTask(charge, lookup.keys());
             long waitEndMillis = node.nowMillis() + lookup.waitMillis();

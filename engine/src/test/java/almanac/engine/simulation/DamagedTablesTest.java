@@ -123,6 +123,28 @@ class DamagedTablesTest {
         });
     }
 
+    @Test
+    void loadedCopyGoesOnAnsweringAndNeverReachesAVersionWhoseFilesAreLost() {
+        Scene.large(scene -> {
+            scene.replace("", file(20, "1"));
+            scene.outside.sleep(1000);
+            scene.auditor.stop();
+            scene.cluster.with(Role.SERVE).forEach(scene::isolate);
+            long lost = scene.replace("", file(20, "2")).version();
+            Node node = scene.front.engine.node();
+            scene.call(_ -> node.table(TABLE).base().file().files()).forEach(scene.cluster.objects::lose);
+            scene.cluster.with(Role.SERVE).forEach(scene::reconnect);
+            scene.outside.sleep(10_000);
+
+            assertThat(lookUp(scene, scene.front, 0)).isEqualTo(1);
+            assertRefused(ErrorCode.VERSION_NOT_REACHED, () -> lookUp(scene, scene.front, lost));
+
+            long mended = scene.replace("overwrite_edits=true", file(1, "9")).version();
+            scene.outside.sleep(3000);
+            assertThat(lookUp(scene, scene.front, lost)).isEqualTo(mended);
+        });
+    }
+
     private static long lookUp(Scene scene, Machine machine, long minVersion) {
         Lookups.Lookup lookup = new Lookups.Lookup(TABLE, Keys.of(List.of("k0")), minVersion, Lookups.MAX_WAIT_MILLIS);
         return scene.outside

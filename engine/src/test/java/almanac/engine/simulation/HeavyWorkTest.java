@@ -11,8 +11,10 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.ErrorCode;
+import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.Tables;
+import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
 import almanac.engine.commit.Edit;
 import almanac.engine.history.Reads;
@@ -25,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +103,33 @@ class HeavyWorkTest {
                         () -> scene.outside.await(lookUp(scene, TABLE, version, Collections.nCopies(68, "wide"))));
             }
             awaitIdle(scene);
+        });
+    }
+
+    @Test
+    void relayedLookupThatACopyCannotHoldBesideItsMessageIsTooLarge() {
+        Scene.small(scene -> {
+            makeTables(scene);
+            long version = scene.put("wide", "a=" + MEGABYTE);
+            List<String> longKeys = Collections.nCopies(2000, "m".repeat(2000));
+            for (Machine server : scene.cluster.with(Role.SERVE)) {
+                // A real node counts the message as it arrives.
+                scene.outside.await(server.serve(engine -> {
+                    engine.budget().resize(32 << 20);
+                    return engine.budget().charge(Budget.NODES, 2000 * 2000);
+                }));
+            }
+            IntFunction<Answer> withWideRows = count -> scene.outside.await(lookUp(
+                    scene,
+                    TABLE,
+                    version,
+                    Stream.concat(longKeys.stream(), Collections.nCopies(count, "wide").stream())
+                            .toList()));
+
+            assertThat(withWideRows.apply(18).version()).isEqualTo(version);
+            assertRefused(
+                    ErrorCode.TOO_LARGE,
+                    () -> assertThat(withWideRows.apply(20)).isNull());
         });
     }
 

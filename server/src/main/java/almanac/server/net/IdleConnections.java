@@ -32,12 +32,12 @@ public final class IdleConnections implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("idle-connections").factory());
     private final Charge charge;
-    private final long mostBytes;
+    private final Budget budget;
     private volatile long sweeps;
 
     public IdleConnections(Budget budget) {
         charge = budget.open("(connections)");
-        mostBytes = budget.bytes() / PART_OF_BUDGET;
+        this.budget = budget;
         timer.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -63,6 +63,7 @@ public final class IdleConnections implements AutoCloseable {
                         new Idle(connection, connection.answeredAtSweep, CONNECTION_BYTES + connection.unansweredBytes))
                 .toList();
         long bytes = idle.stream().mapToLong(Idle::bytes).sum();
+        long mostBytes = budget.bytes() / PART_OF_BUDGET;
         if (bytes > mostBytes) {
             for (Idle oldest : idle.stream()
                     .sorted(Comparator.comparingLong(Idle::sinceSweep))

@@ -10,6 +10,7 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.quota.Crowding;
 import almanac.engine.quota.Limit;
 import almanac.engine.serve.Copies;
+import almanac.engine.task.Tasks;
 import almanac.format.Terms;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
@@ -31,6 +32,7 @@ import almanac.server.pointer.PointerService;
 import almanac.server.pointer.RemotePointerStore;
 import almanac.server.resp.RespServer;
 import almanac.server.s3.ObjectStores;
+import almanac.server.store.ListedObjects;
 import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
 import almanac.server.store.Threads;
@@ -46,12 +48,14 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * Starts the parts that a node's roles need. Closing it hands its work over, and ends the parts that write to its disk;
  * the process's exit ends the rest.
  */
 public final class RunningNode implements AutoCloseable {
+    private static final long BUDGET_CHECK_MILLIS = 250;
     private static final long DAY_SECONDS = 24 * 60 * 60;
     /** More only fill the machine, so that lookups wait for a core. See journal/row-files.md. */
     private static final int BUILD_THREADS_BESIDE_LOOKUPS = 5;
@@ -163,8 +167,7 @@ public final class RunningNode implements AutoCloseable {
                     shared.workspace().leases(),
                     new Spools(folder, disk::failed)));
         }
-        long budgetBytes = cluster.setting("budget_megabytes", heap.budgetBytes() >> 20) << 20;
-        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes, parser, disk);
+        Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));
         Door door = new Door(scheduler::monotonicMillis, 1000 * cluster.setting("stop_notice_seconds", 10));
         NodeStatus status = new NodeStatus(roster, self, engine, door, folders, identity, pointerService, storeService);
@@ -175,10 +178,12 @@ public final class RunningNode implements AutoCloseable {
         });
         engine.start();
         Copies copies = engine.copies();
-        Crowding.watch(
-                shared,
-                copies == null ? () -> 0 : copies::count,
-                Runtime.getRuntime().maxMemory());
+        IntSupplier copyCount = copies == null ? () -> 0 : copies::count;
+        Crowding.watch(shared, copyCount, heap.heapBytes());
+        Tasks.repeat(scheduler, "size the budget", BUDGET_CHECK_MILLIS, () -> {
+            long tableBytes = Crowding.heldBytes(shared, copyCount.getAsInt());
+            engine.budget().resize(budgetBytes(cluster, heap, tableBytes, ListedObjects.count(storeService)));
+        });
         roster.follow(scheduler.troubles(), changed -> {
             peers.learn(changed);
             pointers.learn(changed);
@@ -221,6 +226,10 @@ public final class RunningNode implements AutoCloseable {
     /** Any node that doesn't serve keeps only what it needs for a piece of work. */
     private static Path folderOfCopies(NodeConfig self, Path folder) {
         return folder.resolve(self.has(Role.SERVE) ? "copies" : "scratch");
+    }
+
+    private static long budgetBytes(ClusterConfig cluster, HeapShares heap, long tableBytes, long objects) {
+        return cluster.setting("budget_megabytes", heap.budgetBytes(tableBytes, objects) >> 20) << 20;
     }
 
     private static Settings settings(ClusterConfig cluster, HeapShares heap) {

@@ -80,7 +80,7 @@ final class ReadCommands {
         if (settled && !steps.getAsBoolean()) {
             return null;
         }
-        Charge charge = charge(reads);
+        Charge charge = charge(reads, read.asker().commandBytes());
         Allowance allowance = new Allowance(engine.node().scheduler(), charge);
         List<CompletableFuture<?>> asked = new ArrayList<>();
         boolean isLarge = settled;
@@ -115,7 +115,7 @@ final class ReadCommands {
         });
     }
 
-    private Charge charge(Reads reads) {
+    private Charge charge(Reads reads, long connectionBytes) {
         List<String> tenants = new ArrayList<>(2);
         for (Part part : reads.parts) {
             TableName table = part.table.name;
@@ -123,7 +123,8 @@ final class ReadCommands {
                 tenants.add(table.tenant());
             }
         }
-        Charge charge = engine.budget().open(tenants.size() == 1 ? tenants.getFirst() : Budget.ALL_TENANTS);
+        Charge charge = engine.budget()
+                .openBeside(tenants.size() == 1 ? tenants.getFirst() : Budget.ALL_TENANTS, connectionBytes);
         try {
             charge.add(reads.heldBytes());
             for (Part part : reads.parts) {

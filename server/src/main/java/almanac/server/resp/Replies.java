@@ -86,6 +86,12 @@ final class Replies {
         return unsent == null ? 0 : queuedBytes + unsent.totalPendingWriteBytes();
     }
 
+    /** What the command whose reply is next holds under its own charge. */
+    long nextCommandBytes() {
+        Slot first = queue.peek();
+        return first == null || first.later == null ? 0 : first.later.charge().bytes();
+    }
+
     /** Sends what the writer holds, or queues it behind the replies that are still to come. */
     void add() {
         turnBytes += out.size();

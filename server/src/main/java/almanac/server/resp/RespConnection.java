@@ -454,9 +454,14 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** The memory in which it holds commands, the running one too. */
+    long commandBytes() {
+        return parser.heldBytes() + session.heldBytes();
+    }
+
     private void chargeBuffers() {
         long unsent = replies.unsentBytes();
-        long bytes = (parser.heldBytes() + session.heldBytes() + unsent) / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES;
+        long bytes = (commandBytes() + unsent) / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES;
         if (bytes == (charge == null ? 0 : charge.bytes()) || !channel.isActive()) {
             return;
         }
@@ -468,7 +473,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
         long more = bytes - charge.bytes();
         if (more < 0 || ending) {
             charge.force(more);
-        } else if (!charge.tryAdd(more)) {
+        } else if (!charge.tryAddFor(replies.nextCommandBytes(), more)) {
             if ((readAhead.readsOn() || readAhead.isFull()) && parser.unreadBytes() > AHEAD_BYTES) {
                 // It takes in no more until it has run what it holds.
                 charge.force(more);
@@ -477,7 +482,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             } else if (unsent > 0) {
                 drop();
             } else {
-                refuseRest(session.budget().refusal());
+                refuseRest(charge.refusalOf(more));
             }
         }
     }

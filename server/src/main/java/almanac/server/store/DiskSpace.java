@@ -2,6 +2,7 @@ package almanac.server.store;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.HeapShares;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -20,9 +21,6 @@ import java.util.function.LongSupplier;
 final class DiskSpace {
     private static final long MAX_RESERVE_BYTES = 2L << 30;
 
-    /** About what the catalog holds for one object. */
-    private static final int OBJECT_HEAP_BYTES = 400;
-
     private final IntSupplier objects;
     private final long mostObjects;
     private final FileStore disk;
@@ -35,7 +33,7 @@ final class DiskSpace {
 
     DiskSpace(Path folder, long capacityBytes, long catalogBytes, IntSupplier objects) throws IOException {
         this.objects = objects;
-        this.mostObjects = catalogBytes / OBJECT_HEAP_BYTES;
+        this.mostObjects = catalogBytes / HeapShares.OBJECT_BYTES;
         this.disk = Files.getFileStore(folder);
         this.capacityBytes = capacityBytes;
         this.reserveBytes = Math.min(MAX_RESERVE_BYTES, Math.min(capacityBytes, disk.getTotalSpace()) / 16);

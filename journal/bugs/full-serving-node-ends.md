@@ -1,0 +1,32 @@
+# Lookups ended a serving node that was full of tables
+
+Names: invariant 9
+State: fixed
+
+## Who found it
+
+A model, by adding up the bounds. Another model showed it on a cluster, and fixed it.
+
+## How it showed
+
+A node of 256 MB that only serves had 39,274 tables, and refused more. Eight tenants then sent lookups of 1 to 12 MB over HTTP and RESP, RESP commands of 2 MB, edits of 1 MB, pages of 400 small tables and 300 long polls.
+A first run left 217 MB live. The second ended the node within 17 s.
+
+## Cause
+
+Half of the heap for tables, a third for requests and more than two eighths for caches are more than a heap.
+
+## Fix
+
+A serving node's caches have a thirty-second of the heap each, as with several roles. The default budget [gives way to tables and objects](several-roles-refuse-large-requests.md), down to an eighth. The limit of tables is unchanged.
+The same cluster then lived through that load twice, and answered 200 or 429.
+
+Nodes that only commit, store or hold pointers have the same budget now, and keep their caches of an eighth. On paper those still pass the heap when they are all full beside a full map. That was not run.
+
+## Cost
+
+A serving node keeps a quarter as many small files on its heap, and with less than 16 GB loads fewer copies at once. On a full one, the largest request is three eighths of what it was. Not timed.
+
+## Test
+
+`HeapSharesTest.boundsOfAServingNodeAddUpToLessThanTheLeastHeap`, which fails with the former shares. Only the cluster shows a real heap.
