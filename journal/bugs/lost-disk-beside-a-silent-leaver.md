@@ -17,7 +17,7 @@ After 10 s of silence the others went on without the leaving node. They then vou
 
 ## Fix
 
-Silence gives no node up. The others wait for a leaving node as for any peer. After 20 s of its silence the command ends with an error. The same command finishes the removal once the node answers, and `--lost` is the operator's word that it won't.
+Silence gives no node up. The others wait for a leaving node as for any peer. After 20 s of its silence the command ends with an error. The same command finishes the removal once the node answers, and `--lost` is the operator's word that it won't. So is `cluster restart --changed --force` if the node is down: the checker's `SHRINK_STORES` kills the leaving node and finishes that way, and failed on the first form of this fix.
 
 Waiting only on a node with an empty folder was dropped: it would leave out old disks and damaged logs, which no node can tell from sound ones.
 
@@ -27,6 +27,6 @@ If the leaving node dies or hangs during the change, each store node that restar
 
 ## Test
 
-`StoreRemovalTest.lostDiskCostsNoWriteThatAFrozenLeavingNodeSaved` got `table_damaged` without the fix.
+`StoreRemovalTest.lostDiskCostsNoWriteThatAFrozenLeavingNodeSaved` got `table_damaged` without the fix. `onlyForceFinishesAnInterruptedRemovalWhoseNodeIsDown` has the checker's case.
 
 Two tests required the giving up that is the bug, and were changed. `StoreRemovalTest.leavingNodeMayDie` now requires the error, and then that `--lost` ends the removal with every table whole. `ChangingListTest.leaverThatAnswersProbesAndNothingElseIsReportedAndCanBeGivenUp` requires that such a node is reported, and that the wait ends with its record.

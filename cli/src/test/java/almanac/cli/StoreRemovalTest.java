@@ -111,6 +111,21 @@ class StoreRemovalTest {
     }
 
     @Test
+    void onlyForceFinishesAnInterruptedRemovalWhoseNodeIsDown() throws Exception {
+        LocalCluster before = cluster();
+        assertThatThrownBy(() -> removeWhile(() -> {
+                    before.kill("store-4");
+                    throw new InterruptedException();
+                }))
+                .hasCauseInstanceOf(InterruptedException.class);
+
+        assertThat(almanac.run("cluster restart --changed --dir data").err()).contains("--lost store-4");
+        almanac.ok("cluster restart --changed --force --dir data");
+
+        assertTablesAreWhole();
+    }
+
+    @Test
     void backupThatKnowsTooFewStoresCallsNoTableDamaged() throws Exception {
         uploadAnd(() -> {});
         ClusterConfig config = cluster().config();

@@ -30,11 +30,20 @@ final class LeaverWatch {
         if (silent.isEmpty()) {
             heardNanos = clockNanos.getAsLong();
         } else if (clockNanos.getAsLong() - heardNanos > PATIENCE.toNanos()) {
-            throw new ClusterException(("%1$s is being removed and doesn't answer, so the other store nodes can't copy"
-                            + " from it. Get it to answer, and run `almanac cluster remove %1$s` again. If it is gone for"
-                            + " good, run `almanac cluster remove --lost %1$s`, which can lose saved writes if another"
-                            + " store node's disk was lost meanwhile")
-                    .formatted(silent.get()));
+            throw new SilentException(silent.get());
+        }
+    }
+
+    static final class SilentException extends ClusterException {
+        final String id;
+
+        SilentException(String id) {
+            super(("%1$s is being removed and doesn't answer, so the other store nodes can't copy from it. Get it to"
+                            + " answer, and run `almanac cluster remove %1$s` again. If it is gone for good, run"
+                            + " `almanac cluster remove --lost %1$s`, which can lose saved writes if another store"
+                            + " node's disk was lost meanwhile")
+                    .formatted(id));
+            this.id = id;
         }
     }
 }

@@ -172,16 +172,29 @@ public final class Membership implements AutoCloseable {
         return node;
     }
 
-    /** Starts the nodes that are stopped, and restarts the others, or those that need it. Returns the restarted. */
+    /**
+     * Starts the nodes that are stopped, and restarts the others, or those that need it. Returns the restarted. To force the end of
+     * a change gives up a leaving store node that is down.
+     */
     public List<NodeConfig> restart(boolean onlyChanged) throws IOException, InterruptedException {
         Rollout rollout = new Rollout(cluster, List.of(), machines, watch, log, force);
         // A change that is half done is finished in any case: until then the map may be out of reach.
         if (!onlyChanged) {
             rollout.requireLookupsSurvive(holders());
         }
-        List<NodeConfig> restarted = rollout.run(!onlyChanged);
-        awaitOneListOfStores(cluster, map, null);
-        return restarted;
+        try {
+            List<NodeConfig> restarted = rollout.run(!onlyChanged);
+            awaitOneListOfStores(cluster, map, null);
+            return restarted;
+        } catch (LeaverWatch.SilentException silence) {
+            NodeConfig leaver = map.read().of(Leavers.FAMILY).get(silence.id);
+            if (!force || !onlyChanged || leaver == null || Ports.isListening(leaver)) {
+                throw silence;
+            }
+            log.accept(silence.id + " is being removed and is down, so --force counts it as a lost disk.");
+            map.set(Leavers.FAMILY, silence.id, null);
+            return restart(true);
+        }
     }
 
     public void rotateAdminToken() throws IOException, InterruptedException {

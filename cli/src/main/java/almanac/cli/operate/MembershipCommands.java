@@ -28,7 +28,9 @@ final class MembershipCommands {
         @Mixin
         ClusterFolder folder = new ClusterFolder();
 
-        @Option(names = "--force", description = "Go ahead although lookups may fail or too few nodes are left.")
+        @Option(
+                names = "--force",
+                description = "Go ahead although lookups may fail, too few nodes are left, or a leaving one is down.")
         boolean force;
 
         @Mixin
