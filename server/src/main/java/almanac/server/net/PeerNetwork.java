@@ -27,8 +27,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -42,6 +44,8 @@ public final class PeerNetwork {
 
     private static final String ERA_HEADER = "almanac-era";
     private static final String MARKED_HEADER = "almanac-store-was-marked";
+
+    private static final Duration CLOSING = Duration.ofSeconds(5);
 
     /** The first is sent, and all are accepted. */
     private volatile List<String> secrets;
@@ -114,6 +118,23 @@ public final class PeerNetwork {
                 .with(options)
                 .withTransport(handshakes.transport())
                 .build();
+    }
+
+    /** Closes event loops, and waits a few seconds for that at most. */
+    public static void close(Vertx loops) {
+        close(loops, CLOSING);
+    }
+
+    /**
+     * Vert.x's own closing may never end: it waits for a client that doesn't read, and can get stuck over a connection
+     * that is being made.
+     */
+    public static void close(Vertx loops, Duration patience) {
+        loops.close()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /**

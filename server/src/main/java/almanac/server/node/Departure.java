@@ -2,6 +2,7 @@ package almanac.server.node;
 
 import almanac.engine.Engine;
 import almanac.server.http.HttpApi;
+import almanac.server.net.PeerNetwork;
 import almanac.server.pointer.PointerService;
 import io.vertx.core.Vertx;
 import java.time.Duration;
@@ -21,6 +22,7 @@ record Departure(
         @Nullable Vertx respLoops)
         implements AutoCloseable {
     private static final Duration LAST_REQUESTS = Duration.ofSeconds(4);
+    private static final Duration LAST_BYTES = Duration.ofMillis(500);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     @Override
@@ -34,22 +36,13 @@ record Departure(
                 .completeOnTimeout(false, LAST_REQUESTS.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         if (respLoops != null) {
-            close(respLoops);
+            PeerNetwork.close(respLoops, LAST_BYTES);
         }
         http.refuseNewRequests();
         long deadlineNanos = System.nanoTime() + LAST_REQUESTS.toNanos();
         while (!(http.isIdle() && engine.isIdle()) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
         }
-        close(httpLoops);
-    }
-
-    /** Vert.x would wait for a client that doesn't read. */
-    private static void close(Vertx loops) {
-        loops.close()
-                .toCompletionStage()
-                .toCompletableFuture()
-                .completeOnTimeout(null, 500, TimeUnit.MILLISECONDS)
-                .join();
+        PeerNetwork.close(httpLoops, LAST_BYTES);
     }
 }

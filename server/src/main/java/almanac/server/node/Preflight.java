@@ -52,7 +52,7 @@ public final class Preflight {
             Witnesses witnesses = new Witnesses(network, loop);
             return Patiently.await(() -> question.apply(witnesses));
         } finally {
-            loop.close().await();
+            PeerNetwork.close(loop);
         }
     }
 }

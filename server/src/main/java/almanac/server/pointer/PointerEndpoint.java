@@ -212,7 +212,7 @@ final class PointerEndpoint implements AutoCloseable {
 
     @Override
     public void close() {
-        vertx.close().toCompletionStage().toCompletableFuture().join();
+        PeerNetwork.close(vertx);
         onward.close();
         imageThread.shutdownNow();
     }

@@ -91,7 +91,7 @@ final class LaneServer implements AutoCloseable {
 
     @Override
     public void close() {
-        loops.close().await();
+        PeerNetwork.close(loops);
         readers.close();
         writers.close();
     }

@@ -164,8 +164,8 @@ public final class ReplicatedObjectStore implements UnpackingStore, StoreNodes {
         transfers.forEach(Line::close);
         sealers.shutdown();
         streams.shutdown();
-        promptLoops.close().await();
-        bulkLoops.close().await();
+        PeerNetwork.close(promptLoops);
+        PeerNetwork.close(bulkLoops);
     }
 
     /** A node that was left for being slow may have the only copy, so each then gets its full time. */

@@ -181,7 +181,7 @@ public final class StoreService implements AutoCloseable {
         for (int i = 0; i < threads.size(); i++) {
             Threads.join(threads.get(i));
         }
-        repairLoops.close().await();
+        PeerNetwork.close(repairLoops);
         try {
             objects.close();
         } catch (IOException e) {

@@ -8,6 +8,7 @@ import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;
 import almanac.server.store.StoreCluster;
+import io.vertx.core.Completable;
 import io.vertx.core.Vertx;
 import io.vertx.core.file.impl.FileResolverImpl;
 import io.vertx.core.http.HttpClientAgent;
@@ -24,8 +25,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -60,6 +63,20 @@ class PeerNetworkTest {
                     .isNull();
         } finally {
             loops.close().await();
+        }
+    }
+
+    @Test
+    void closingOfEventLoopsEndsThoughVertxIsStuck() {
+        Vertx loops = PeerNetwork.eventLoops(1);
+        CompletableFuture<Completable<Void>> stuck = new CompletableFuture<>();
+        ((VertxInternal) loops).addCloseHook(stuck::complete);
+        try {
+            assertThat(CompletableFuture.runAsync(() -> PeerNetwork.close(loops)))
+                    .succeedsWithin(Duration.ofMinutes(1));
+            assertThat(stuck).isDone();
+        } finally {
+            stuck.thenAccept(Completable::succeed).join();
         }
     }
 
