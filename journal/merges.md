@@ -31,7 +31,8 @@ dropped one. Only a replace may ask for that now.
 The file is built like a dry run's and compared with version N by the same code. The differing rows go to the committer, because only it knows the
 version that the entries must carry, and only there can the check for conflicts be final. That bounds them like a batch: 100,000 rows and 16 MiB.
 
-A place conflicts only if a later edit left a third value. A colleague's put that repeats the old value of my cell is no conflict.
+A cell conflicts only if a later edit left a third value. A colleague's put that repeats the old value of my cell is no conflict.
+A row's presence has no third value, so [it conflicts with a later put or deletion that says the opposite](bugs/as-edits-over-a-later-deletion.md).
 A file that changes nothing makes no version, since the feed of changes has no way to show an empty commit of edits.
 
 ## What the simulation found

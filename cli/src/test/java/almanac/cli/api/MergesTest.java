@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Files that don't replace the table: merges, and exports that are saved as edits. */
@@ -113,6 +115,24 @@ class MergesTest extends ApiContract {
 
         assertHas(reply, "{'added':0,'changed':2,'removed':0}");
         assertThat(rows()).containsExactly("-1,@Bob,new", "k,=Y,y", "k,=z,z");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"exact,a,b,b", "ignore_case,a,Bob,BOB", "cidr,10.0.0.0/8,11.0.0.1,11.0.0.1"})
+    void listOfKeysKeepsALaterDeletionAndALaterPut(String match, String listed, String added, String deleted) {
+        http.post(table + "/replace?match=" + match, "id\n" + listed + "\n").ok();
+        String put = "{\"op\":\"put\",\"key\":\"" + listed + "\",\"row\":{}}";
+        String delete = "{\"op\":\"delete\",\"key\":\"" + deleted + "\"}";
+        http.post(table + "/edits", "{\"edits\":[" + put + "," + delete + "]}").ok();
+
+        Http.Reply refused = http.post(table + "/replace?as_edits=true&base=1", "id\n" + added + "\n");
+
+        refused.fails(409, "conflict");
+        assertHas(refused.json().path("error"), "{'conflicting_rows':2}");
+        assertThat(refused.json().path("error").path("conflicts"))
+                .hasSize(2)
+                .allSatisfy(conflict -> assertHas(conflict, "{'columns':[]}"));
+        assertThat(rows()).containsExactly(listed);
     }
 
     @Test

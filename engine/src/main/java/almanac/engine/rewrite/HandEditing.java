@@ -165,7 +165,9 @@ public final class HandEditing {
                 patch.put(cell, mine.getBytes(UTF_8));
             }
         }
-        if (!contested.isEmpty()) {
+        // A row is there or not, so no third value can show that a later edit wanted the opposite of the file.
+        Entry.Presence opposite = after == null ? Entry.Presence.PRESENT : Entry.Presence.ABSENT;
+        if (!contested.isEmpty() || (entry.presence() == opposite && entry.rowEditedAt() > base)) {
             note(new String(change.key(), UTF_8), contested, now, after);
         } else if (after == null) {
             long since = entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version;
@@ -209,10 +211,8 @@ public final class HandEditing {
 
     private void note(String key, List<Integer> cells, @Nullable List<String> now, @Nullable List<String> after) {
         conflicts++;
-        int first = cells.getFirst();
         if (named.size() < NAMED_CONFLICTS) {
-            named.add("Row " + Problem.quote(key) + ", column " + Problem.quote(columns.get(first)) + ": the table has "
-                    + describe(now, first) + ", and the file " + describe(after, first) + ".");
+            named.add("Row " + Problem.quote(key) + difference(cells, now, after));
         }
         if (listed.size() == LISTED_CONFLICTS) {
             return;
@@ -227,6 +227,18 @@ public final class HandEditing {
             listedBytes += bytes;
             listed.add(conflict);
         }
+    }
+
+    /** Without any cells, the conflict is over whether the row is there. */
+    private String difference(List<Integer> cells, @Nullable List<String> now, @Nullable List<String> after) {
+        if (cells.isEmpty()) {
+            return after == null
+                    ? ": a later edit put it, and the file removes it."
+                    : ": a later edit deleted it, and the file has it.";
+        }
+        int first = cells.getFirst();
+        return ", column " + Problem.quote(columns.get(first)) + ": the table has " + describe(now, first)
+                + ", and the file " + describe(after, first) + ".";
     }
 
     private static String describe(@Nullable List<String> row, int cell) {

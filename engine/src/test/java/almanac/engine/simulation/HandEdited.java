@@ -2,6 +2,8 @@ package almanac.engine.simulation;
 
 import almanac.engine.commit.Edit;
 import almanac.format.FileChanges;
+import almanac.reference.Edited;
+import almanac.reference.Place;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,9 @@ final class HandEdited {
     /** Whether such a place is in a row that the table has. */
     boolean isContestedInARow;
 
+    /** Whether a later edit holds the absence of a row that the file adds, or the presence of one that it removes. */
+    boolean reversesAnEdit;
+
     HandEdited(Model base, Model file, Model now) {
         changes = Replaced.changes(base.rows(), file.rows());
         Set<String> keys = new TreeSet<>(base.rows().keySet());
@@ -30,6 +35,10 @@ final class HandEdited {
             Map<String, String> after = file.rows().get(key);
             if (!Objects.equals(before, after)) {
                 steps.add(new Batch.Step(edit(key, before, after, now), null));
+                Edited held = now.edited().getOrDefault(key, Edited.not(null));
+                Place presence = held.places().get(Place.ROW);
+                reversesAnEdit |=
+                        presence != null && presence.version() > base.version() && held.isDeletion() == (after != null);
             }
         }
     }

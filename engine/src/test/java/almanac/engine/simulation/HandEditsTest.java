@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.commit.Edit;
 import almanac.engine.upload.UploadResult;
 import almanac.format.FileChanges;
 import java.util.stream.IntStream;
@@ -89,6 +90,60 @@ class HandEditsTest {
                     .withMessageContaining("1 row. Row 'k1', column 'a': the table has 'theirs', and the file 'mine'.");
 
             assertThat(scene.rows()).containsExactlyInAnyOrder("k1,theirs,1", "k2,same,2", "k3,3,3");
+        });
+    }
+
+    @Test
+    void addedRowConflictsWithALaterDeletionThatUploadsHaveMet() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            String[] added = {"id,a,b", "k1,1,1", "k2,2,2", "k3,3,3", "k4,4,4"};
+            Runnable isRefused = () -> assertThatExceptionOfType(AlmanacException.class)
+                    .isThrownBy(() -> scene.replace(asEdits, added))
+                    .withMessageContaining("1 row. Row 'k4': a later edit deleted it, and the file has it.");
+
+            scene.delete("k4");
+            isRefused.run();
+            scene.put("k4", "a=4", "b=4");
+            scene.delete("k4");
+            isRefused.run();
+            scene.replace("", FILE);
+            isRefused.run();
+            scene.replace("", added);
+            isRefused.run();
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,1,1", "k2,2,2", "k3,3,3");
+        });
+    }
+
+    @Test
+    void editsThatTheExportSawOrThatWereClearedAreNoConflict() {
+        Scene.nightly(scene -> {
+            scene.replace("", FILE);
+            scene.put("k1", "a=1", "b=1");
+            String asEdits = "mode=edits&base=" + scene.delete("k4");
+            scene.delete("k5");
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k5"));
+            scene.delete("k2");
+            scene.put("k6", "a=6", "b=6");
+
+            scene.replace(asEdits, "id,a,b", "k3,3,3", "k4,4,4", "k5,5,5", "k6,6,6");
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k3,3,3", "k4,4,4", "k5,5,5", "k6,6,6");
+        });
+    }
+
+    @Test
+    void removedRowConflictsWithALaterPutOfTheSameValues() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.put("k3", "a=3", "b=3");
+
+            assertThatExceptionOfType(AlmanacException.class)
+                    .isThrownBy(() -> scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2"))
+                    .withMessageContaining("1 row. Row 'k3': a later edit put it, and the file removes it.");
+
+            scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2", "k3,mine,3");
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,1,1", "k2,2,2", "k3,mine,3");
         });
     }
 

@@ -252,7 +252,7 @@ final class Ledger {
             verdict.may().add(ErrorCode.CONFLICT);
         }
         HandEdited edited = handEdited(ask, table);
-        if (isReplaced ? edited.isContestedInARow : edited.isContested) {
+        if (edited.reversesAnEdit || (isReplaced ? edited.isContestedInARow : edited.isContested)) {
             verdict.must().add(ErrorCode.CONFLICT);
         }
         return verdict;
