@@ -53,6 +53,23 @@ class LostNodesTest {
     }
 
     @Test
+    void runningCopyThatMustWaitForALostOneIsNotRemovedFirst(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        LocalCluster cluster = ServingNodes.format(almanac, 3);
+        try {
+            ServingNodes.startWithATable(almanac, cluster);
+            cluster.kill("serve-2");
+
+            assertThat(almanac.run("cluster remove --dir data serve-3").err()).contains("serve-2 is not running");
+            almanac.ok("cluster remove --dir data serve-2");
+            almanac.ok("cluster remove --dir data serve-3");
+            assertThat(almanac.ok("get --dir data acme/t a").out()).contains("one");
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    @Test
     void commandThatWaitsForAStoppedNodeMakesWayForUp(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + Ports.findFree()

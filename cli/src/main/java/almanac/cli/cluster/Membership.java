@@ -1,5 +1,10 @@
 package almanac.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import almanac.client.JsonTree;
 import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
@@ -17,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +66,8 @@ public final class Membership implements AutoCloseable {
         if (machines instanceof Machines.Local) {
             Ports.requireFree(node);
         }
+        // An interrupted removal of an earlier node with this id leaves it.
+        map.set(Draining.FAMILY, node.id(), null);
         apply(next, rollout);
         if (node.has(Role.STORE)) {
             awaitOneListOfStores(next, map, null);
@@ -85,6 +91,9 @@ public final class Membership implements AutoCloseable {
                                 .formatted(role.label(), id));
             }
         }
+        if (node.has(Role.SERVE) && Ports.isListening(node)) {
+            requireRunningHeirs(node, draining);
+        }
         map.set(Draining.FAMILY, id, new Draining(System.currentTimeMillis()));
         if (node.has(Role.SERVE)) {
             watch.await(
@@ -97,9 +106,31 @@ public final class Membership implements AutoCloseable {
         }
     }
 
+    /** A running node's copy goes only once all that stay have caught up, and a lost node is given up only beside three. */
+    private void requireRunningHeirs(NodeConfig node, Set<String> draining) {
+        Map<Boolean, List<String>> heirs = cluster.with(Role.SERVE).stream()
+                .filter(other -> !other.equals(node) && !draining.contains(other.id()))
+                .collect(partitioningBy(Ports::isListening, mapping(NodeConfig::id, toList())));
+        int running = requireNonNull(heirs.get(true)).size();
+        List<String> down = requireNonNull(heirs.get(false));
+        if (running >= Placement.DEFAULT.copies()) {
+            return;
+        }
+        placements().forEach((table, placement) -> {
+            for (String heir : down) {
+                if (placement.holders().contains(node.id())
+                        && (placement.copies() > running || placement.holders().contains(heir))) {
+                    throw new ClusterException(
+                            "%s can't give up its copy of %s while %s is not running. Start or remove that node first"
+                                    .formatted(node.id(), table, heir));
+                }
+            }
+        });
+    }
+
     private Stream<String> tablesOn(String id) {
-        return holders().entrySet().stream()
-                .filter(table -> table.getValue().contains(id))
+        return placements().entrySet().stream()
+                .filter(table -> table.getValue().holders().contains(id))
                 .map(Map.Entry::getKey);
     }
 
@@ -129,7 +160,7 @@ public final class Membership implements AutoCloseable {
             if (isLost) {
                 map.set(Leavers.FAMILY, id, null);
             }
-            new Rollout(cluster, List.of(), machines, watch, log, force).run(false);
+            rollout(cluster, List.of(), watch).run(false);
             return finishRemoval(cluster, leaver);
         }
         NodeConfig node = cluster.node(id);
@@ -177,10 +208,10 @@ public final class Membership implements AutoCloseable {
      * a change gives up a leaving store node that is down.
      */
     public List<NodeConfig> restart(boolean onlyChanged) throws IOException, InterruptedException {
-        Rollout rollout = new Rollout(cluster, List.of(), machines, watch, log, force);
+        Rollout rollout = rollout(cluster, List.of(), watch);
         // A change that is half done is finished in any case: until then the map may be out of reach.
         if (!onlyChanged) {
-            rollout.requireLookupsSurvive(holders());
+            rollout.requireLookupsSurvive();
         }
         try {
             List<NodeConfig> restarted = rollout.run(!onlyChanged);
@@ -206,7 +237,7 @@ public final class Membership implements AutoCloseable {
         new Rotation(cluster, machines, log)
                 .run(
                         cluster.secretFile(),
-                        now -> new Rollout(cluster, List.of(), machines, now, log, force).run(false));
+                        now -> rollout(cluster, List.of(), now).run(false));
     }
 
     /** Two changes of the stores or the pointers at once could lose data, so a change waits for the last. */
@@ -224,9 +255,9 @@ public final class Membership implements AutoCloseable {
             throw new ClusterException(
                     unfit + ". Run `almanac cluster restart --changed` first, or remove it if it is lost");
         }
-        Rollout rollout = new Rollout(next, lost, machines, watch, log, force);
+        Rollout rollout = rollout(next, lost, watch);
         if (changed.has(Role.STORE)) {
-            rollout.requireLookupsSurvive(holders());
+            rollout.requireLookupsSurvive();
             // The last change can't end while a node is lost.
             if (cluster.with(Role.STORE).stream().allMatch(Ports::isListening)) {
                 awaitOneListOfStores(cluster, map, changed.id());
@@ -288,11 +319,13 @@ public final class Membership implements AutoCloseable {
         rollout.run(false);
     }
 
+    private Rollout rollout(ClusterConfig goal, List<NodeConfig> lost, Watch eyes) {
+        return new Rollout(goal, lost, machines, eyes, this::placements, log, force);
+    }
+
     /** Of the tables that exist or are being made. */
-    private Map<String, List<String>> holders() {
-        Map<String, List<String>> holders = new TreeMap<>();
-        map.read().of(Placement.FAMILY).forEach((table, placement) -> holders.put(table, placement.holders()));
-        return holders;
+    private Map<String, Placement> placements() {
+        return map.read().of(Placement.FAMILY);
     }
 
     @Override

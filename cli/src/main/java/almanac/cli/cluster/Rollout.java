@@ -2,6 +2,7 @@ package almanac.cli.cluster;
 
 import almanac.client.JsonTree;
 import almanac.engine.Role;
+import almanac.engine.catalog.Placement;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
@@ -10,8 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Brings a running cluster into line with its cluster.json, restarting one node at a time. It works from what the nodes
@@ -29,6 +34,7 @@ final class Rollout {
     private final ClusterConfig cluster;
     private final Machines machines;
     private final Watch watch;
+    private final Supplier<Map<String, Placement>> placements;
     private final Consumer<String> log;
     private final boolean force;
     private final List<NodeConfig> nodes;
@@ -42,6 +48,7 @@ final class Rollout {
             List<NodeConfig> lost,
             Machines machines,
             Watch watch,
+            Supplier<Map<String, Placement>> placements,
             Consumer<String> log,
             boolean force) {
         this.nodes =
@@ -49,6 +56,7 @@ final class Rollout {
         this.cluster = cluster;
         this.machines = machines;
         this.watch = watch;
+        this.placements = placements;
         this.log = log;
         this.force = force;
     }
@@ -68,6 +76,9 @@ final class Rollout {
         for (NodeConfig node : due) {
             // One that isn't ready may be waiting for the very node that is being removed.
             if (Ports.isListening(node) && statusOnceRead(node).path("ready").asBoolean(false)) {
+                // A node that lacks room may get it only from these restarts.
+                await(nodes, Watch.Status::isReadyButForRoom);
+                requireNoOnlyCopyOn(due.subList(due.indexOf(node), due.size()));
                 awaitSafeToStop(node);
             }
             restart(node);
@@ -97,12 +108,29 @@ final class Rollout {
     }
 
     /** Refuses a restart during which some table would have no copy. */
-    void requireLookupsSurvive(Map<String, List<String>> holders) {
+    void requireLookupsSurvive() {
+        refuse(placement -> placement.holders().size() < 2);
+    }
+
+    /** Such a node never becomes safe to stop. Call it once the nodes are ready, since it reads the map. */
+    private void requireNoOnlyCopyOn(List<NodeConfig> due) {
+        Set<String> awaited = due.stream()
+                .filter(node -> node.has(Role.SERVE) && !isNeverSafe(node))
+                .map(NodeConfig::id)
+                .collect(Collectors.toSet());
+        if (!awaited.isEmpty()) {
+            refuse(placement -> placement.copies() == 1
+                    && placement.holders().size() == 1
+                    && awaited.containsAll(placement.holders()));
+        }
+    }
+
+    private void refuse(Predicate<Placement> isExposed) {
         if (force) {
             return;
         }
-        holders.forEach((table, nodes) -> {
-            if (nodes.size() < 2) {
+        placements.get().forEach((table, placement) -> {
+            if (isExposed.test(placement)) {
                 throw new ClusterException("this restarts nodes, and " + table + " has only one copy, so its lookups"
                         + " would fail meanwhile. Give it more copies, or add --force");
             }
@@ -137,15 +165,15 @@ final class Rollout {
     }
 
     private void awaitSafeToStop(NodeConfig node) throws IOException, InterruptedException {
-        // A node that lacks room may get it only from these restarts.
-        await(nodes, Watch.Status::isReadyButForRoom);
-        boolean neverSafe =
-                node.roles().stream().anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0));
-        if (neverSafe) {
+        if (isNeverSafe(node)) {
             log.accept("Too few nodes can stand in for " + node.id() + ", so writes may wait while it restarts.");
         } else if (!(force && node.has(Role.SERVE))) {
             awaitSeenBy(node, "is safe to stop", status -> mayStop(node, status));
         }
+    }
+
+    private boolean isNeverSafe(NodeConfig node) {
+        return node.roles().stream().anyMatch(role -> count(role) < FEWEST_WITH_A_SPARE.getOrDefault(role, 0));
     }
 
     /** A full store node repairs nothing, and only these restarts can relieve it. They cost no replica. */

@@ -124,12 +124,15 @@ final class NodeOperations implements Operations {
         set("ready", report.ready() ? 1 : 0);
         set("free_bytes", report.freeBytes());
         set("revision", report.revision());
-        report.details()
-                .forEach((role, fields) -> ((Map<?, ?>) fields).forEach((field, value) -> {
+        report.details().forEach((role, part) -> {
+            if (part instanceof Map<?, ?> fields) {
+                fields.forEach((field, value) -> {
                     if (value instanceof Number number) {
                         set(role + "_" + field, number.longValue());
                     }
-                }));
+                });
+            }
+        });
     }
 
     private void sampleFootprint() {

@@ -1,0 +1,71 @@
+package almanac.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.LocalCluster;
+import almanac.engine.catalog.Draining;
+import almanac.engine.catalog.Placement;
+import almanac.server.config.ClusterConfig;
+import almanac.server.net.PeerNetwork;
+import almanac.server.node.OperatorMap;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServingChangesTest {
+    private Installation almanac;
+    private LocalCluster cluster;
+    private OperatorMap map;
+
+    @BeforeEach
+    void start(@TempDir Path home) throws Exception {
+        almanac = Installation.in(home);
+        cluster = ServingNodes.format(almanac, 2);
+        map = new OperatorMap(cluster.config(), PeerNetwork.forOperator(cluster.config()));
+        ServingNodes.startWithATable(almanac, cluster);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        map.close();
+        LocalCluster.open(cluster.config().folder()).killAll();
+    }
+
+    @Test
+    void newSettingRestartsNoNodeWhileATableHasOneCopy() throws Exception {
+        map.set(Placement.FAMILY, "acme/t", Placement.of(1).heldBy(holders()));
+        Installation.await("one copy is left", () -> holders().size() == 1);
+        ClusterConfig config = ClusterFiles.read(cluster.config().folder().resolve(ClusterConfig.FILE));
+        Map<String, String> settings = new HashMap<>(config.settings());
+        settings.put("history_uploads", "4");
+        new ClusterConfig(config.folder(), config.nodes(), settings).write();
+        ProcessHandle first = cluster.process("node-1").orElseThrow();
+
+        assertThat(almanac.run("cluster restart --changed --dir data").err()).contains("acme/t has only one copy");
+        assertThat(cluster.process("node-1")).contains(first);
+        almanac.ok("cluster restart --changed --force --dir data");
+        assertThat(first.isAlive()).isFalse();
+    }
+
+    @Test
+    void newNodeGetsCopiesThoughAnInterruptedRemovalLeftItsIdDraining() throws Exception {
+        map.set(Draining.FAMILY, "serve-3", new Draining(1));
+
+        almanac.ok("cluster add serve --dir data");
+
+        assertThat(map.read().of(Draining.FAMILY)).isEmpty();
+        Installation.await("it has a copy", () -> holders().contains("serve-3"));
+    }
+
+    private List<String> holders() {
+        return Objects.requireNonNull(map.read().of(Placement.FAMILY).get("acme/t"))
+                .holders();
+    }
+}
