@@ -103,6 +103,118 @@ export function slips() {
     assert.equal(await page.locator("form.unsaved").count(), 1);
   });
 
+  /** Saves 0 hours. The request gets no answer once the function that this gives is called, and is then retried. */
+  async function saveHoursIntoTheVoid() {
+    await openTable();
+    await tab("Settings");
+    const { promise: lost, resolve: lose } = deferred();
+    const { promise: sent, resolve: arrive } = deferred();
+    let patches = 0;
+    await page.route(new RegExp(`/${name}$`), async (route) => {
+      if (route.request().method() !== "PATCH" || patches++ > 0) return route.continue();
+      arrive();
+      await lost;
+      await route.abort();
+    });
+    await page.getByLabel("Hours until an edit settles").fill("0");
+    await button("Save").click();
+    await sent;
+    return lose;
+  }
+
+  const storedHours = async () => (await cluster.call("GET", table)).settings.settle_hours;
+  const nextRefresh = () => page.waitForResponse(new RegExp(`/${name}$`));
+
+  for (const [kind, added] of /** @type {const} */ ([
+    ["another value", 700],
+    ["the old value", 0],
+  ])) {
+    it(`lets no retry of a setting overwrite ${kind} from a later visit`, async () => {
+      const lose = await saveHoursIntoTheVoid();
+      const before = await storedHours();
+      const hours = before + added;
+      try {
+        await tab("History");
+        await button("Leave").or(button("Discard")).click();
+        await button("Inspect version 1").waitFor();
+        await tab("Settings");
+        await page.getByLabel("Hours until an edit settles").fill(`${hours}`);
+        await button("Save").click();
+        for (let refreshes = 0; refreshes < 3; refreshes++) await nextRefresh();
+        assert.deepEqual([await storedHours(), await page.getByText("Settings saved").count()], [before, 0]);
+      } finally {
+        lose();
+      }
+      await page.getByRole("row", { name: `Hours until an edit settles 0 ${hours}` }).waitFor();
+      await button("Save mine").click();
+      await untilAllIsSent();
+      assert.equal(await storedHours(), hours);
+    });
+  }
+
+  for (const [answer, hours] of /** @type {const} */ ([
+    ["Cancel", 2],
+    ["Save mine", 0],
+  ])) {
+    it(`asks before a retry overwrites a colleague's setting, and obeys “${answer}”`, async () => {
+      const lose = await saveHoursIntoTheVoid();
+      await cluster.call("PATCH", table, { settle_hours: 2 });
+      lose();
+      await see(/Someone changed these settings too|Settings saved/);
+      assert.equal(await storedHours(), 2);
+      await button(answer).click();
+      await page.locator("form[aria-busy]").waitFor({ state: "detached" });
+      assert.equal(await storedHours(), hours);
+    });
+  }
+
+  it("offers no Discard for a setting that is being saved", async () => {
+    const lose = await saveHoursIntoTheVoid();
+    await tab("History");
+    const question = await page.getByRole("dialog").innerText();
+    lose();
+    assert.match(question, /^Leave while it is being saved/);
+    await button("Leave").click();
+    await untilAllIsSent();
+    assert.equal(await storedHours(), 0);
+  });
+
+  it("offers neither Discard nor Cancel for a new row that is being saved", async () => {
+    await openTable();
+    const release = await holdBack(/\/row\?key=web-4&/);
+    await press("n", ..."web-4");
+    await button("Add").click();
+    const mayCancel = await button("Cancel").isEnabled();
+    await press("Escape");
+    const drafts = await page.locator(".draft").count();
+    await tab("History");
+    const question = drafts ? await page.getByRole("dialog").innerText() : "";
+    release();
+    assert.deepEqual([mayCancel, drafts], [false, 1]);
+    assert.match(question, /^Leave while it is being saved/);
+    await button("Leave").click();
+    await see("Added in version 2");
+  });
+
+  it("takes only Cancel while it checks that a preview is current, and then commits nothing", async () => {
+    await openTable();
+    await dropFile("wrong.csv", HOSTS.replace("gold", "wrong"));
+    await see("What will change");
+    const release = await holdBack(new RegExp(`/${name}$`));
+    try {
+      await button(`Replace ${name}`).click();
+      assert.equal(await page.locator(".upload form[inert]").count(), 1);
+      await dropFile("right.csv", HOSTS);
+      await button("Cancel").click();
+      await see("Cancelled. The table is unchanged.");
+    } finally {
+      release();
+    }
+    for (let refreshes = 0; refreshes < 3; refreshes++) await nextRefresh();
+    await untilAllIsSent();
+    assert.equal((await cluster.call("GET", table)).version, 1);
+  });
+
   it("takes a new number in the settings after a click on a question's answer", async () => {
     await openTable();
     await tab("Settings");

@@ -20,6 +20,7 @@ import {
   tab,
   table,
   typeInto,
+  untilAllIsSent,
 } from "./browser.js";
 
 const TEAMS = "host,team,owner\ndb1,paymnets,ann\ndb2,paymnets,bob\ndb3,paymnets,cy\n";
@@ -94,6 +95,54 @@ export function typing() {
     await press("ArrowDown", ..."zoe", "Enter");
     await see("Saved as version 4");
     assert.deepEqual(await storedRows(), ["db2,paymnets,zoe"]);
+  });
+
+  for (const [change, query, csv] of [
+    ["renamed", "rename=team:group", TEAMS.replace("team", "group")],
+    ["removed", "allow_schema_change=true", "host,owner\ndb1,ann\ndb2,bob\ndb3,cy\n"],
+  ]) {
+    it(`chooses no cell for an arrow once the selected column was ${change}`, async () => {
+      await openTable(TEAMS);
+      await cell("paymnets").first().click();
+      await cluster.call("POST", `${table}/replace?${query}`, csv);
+      await page.locator("th", { hasText: "team" }).waitFor({ state: "detached" });
+      await press("ArrowDown", ..."ops", "Enter", "ArrowDown", ..."ops", "Enter");
+      await see(/has left the list|Saved as/);
+      await untilAllIsSent();
+      assert.deepEqual(await storedRows(), csv.split("\n").slice(1, -1));
+      await press("Escape", "Tab");
+      assert.equal(await page.locator("td:focus").count(), 1);
+    });
+  }
+
+  for (const [keys, chosen] of [
+    [["ArrowDown"], ["cy"]],
+    [["ArrowUp", "ArrowDown"], []],
+    [["Shift+Tab", "ArrowDown"], []],
+  ]) {
+    it(`chooses the cell that was meant or none for ${keys.join(", ")} from a row that has left`, async () => {
+      await openTable(TEAMS);
+      await cell("bob").click();
+      await cluster.call("POST", `${table}/replace`, TEAMS.replace("db2,paymnets,bob", "db0,ops,di\ndb00,ops,ed"));
+      await cell("bob").waitFor({ state: "detached" });
+      await press(...keys);
+      assert.deepEqual(await page.locator("td:focus").allInnerTexts(), chosen);
+    });
+  }
+
+  it("keeps the message of each save that fails until it is dismissed", async () => {
+    await openTable();
+    await cell("gold").click();
+    const release = await holdBack(/\/row\?key=web-1&/);
+    await press(..."one", "Enter", "ArrowDown", ..."two", "Enter", "ArrowDown", ..."three", "Enter");
+    await cluster.call("POST", `${table}/replace?rename=tier:level`, HOSTS.replace("tier", "level"));
+    await see("version 2");
+    release();
+    await see("Couldn't save “three”");
+    const values = async () => (await page.locator(".toasts").innerText()).match(/“.*”/g);
+    assert.deepEqual(await values(), ["“one”", "“two”", "“three”"]);
+    await button("Dismiss").first().click();
+    assert.deepEqual(await values(), ["“two”", "“three”"]);
   });
 
   it("follows the selected column when an upload takes out the one before it", async () => {

@@ -203,11 +203,16 @@ export async function listAll(path, listName, query) {
  * @param {string} method
  * @param {string} path
  * @param {Call & {expects: string}} call
+ * @param {() => Promise<void>} [beforeRetry] throws if the write must not be sent again
  * @returns {Promise<any>}
  */
-export function write(method, path, call) {
+export function write(method, path, call, beforeRetry) {
   const keyed = { ...call, headers: { ...call.headers, ...idempotencyKey() } };
-  return persist(async () => replyOf(await request(method, path, keyed), call));
+  let attempts = 0;
+  return persist(async () => {
+    if (attempts++ > 0) await beforeRetry?.();
+    return replyOf(await request(method, path, keyed), call);
+  });
 }
 
 /**

@@ -167,8 +167,18 @@ export function toast(text, undo) {
     element("span", {}, text),
     undo && button("Undo", takeBack, { ariaKeyShortcuts: "Control+z" }),
   );
-  for (const earlier of toasts.querySelectorAll(".toast:not(.bad)")) earlier.remove();
+  dropNews();
   showForAWhile(shown);
+}
+
+function dropNews() {
+  for (const earlier of toasts.querySelectorAll(".toast:not(.bad)")) earlier.remove();
+}
+
+/** @param {HTMLElement} shown */
+function append(shown) {
+  toasts.append(shown);
+  toasts.scrollTop = toasts.scrollHeight;
 }
 
 /**
@@ -183,18 +193,19 @@ export function toastFrom(table, text) {
 
 /** @param {HTMLElement} shown */
 function showForAWhile(shown) {
-  toasts.append(shown);
+  append(shown);
   setTimeout(() => shown.remove(), TOAST_MILLIS);
 }
 
 /**
- * Stays until it is dismissed, or another failure takes its place.
+ * Stays until it is dismissed, since it may hold the only copy of what was typed.
  * @param {unknown} error
  */
 export function toastError(error) {
   const dismiss = button("Dismiss", () => shown.remove(), { ariaKeyShortcuts: "Escape" });
   const shown = element("div", "toast bad", element("span", {}, messageOf(error)), dismiss);
-  fill(toasts, shown);
+  dropNews();
+  append(shown);
 }
 
 /** An edit can be undone only while its rows are in sight. */

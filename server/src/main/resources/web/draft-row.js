@@ -28,6 +28,7 @@ export function draftRow(shape, keyCells, add, next, discarded) {
     keyColumns.includes(column) ? boxes[index].read().replace(/\r?\n$/, "") : boxes[index].read();
   const setBusy = (/** @type {boolean} */ busy) => {
     line.ariaBusy = busy ? "true" : null;
+    cancel.disabled = busy;
     for (const { view } of boxes) view.readOnly = busy;
   };
   /** @param {() => unknown} [begun] */
@@ -41,11 +42,13 @@ export function draftRow(shape, keyCells, add, next, discarded) {
     setBusy(false);
   };
   const discard = () => {
+    if (line.ariaBusy) return;
     line.remove();
     discarded();
   };
   const submit = button("Add", save, { className: "primary" });
-  const actions = element("div", "actions", submit, button("Cancel", discard));
+  const cancel = button("Cancel", discard);
+  const actions = element("div", "actions", submit, cancel);
   const line = element(
     "tr",
     "draft",

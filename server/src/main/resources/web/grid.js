@@ -12,7 +12,8 @@ import { currentView } from "./view.js";
 
 const ROWS_PER_JUMP = 10;
 const MODIFIER = /^(Shift|Control|Alt|AltGraph|Meta|CapsLock)$/;
-const KEY_OF_A_CELL = /^(Arrow.*|Page.*|Home|End|Tab|Enter|F2|Delete)$/;
+const MOVE = /^(Arrow.*|Page.*|Home|End|Tab)$/;
+const ACTION_ON_A_CELL = /^(Enter|F2|Delete)$/;
 
 /**
  * @typedef {import("./row-pages.js").Screen} Screen
@@ -50,6 +51,8 @@ export class Grid {
   #holding = null;
   #row = 0;
   #column = 0;
+  /** @type {{key: string, column: string} | null} where ArrowDown leads from a selected cell that has left */
+  #below = null;
   /** @type {string | null} the key of the row that the user is deleting */
   #removing = null;
   /** @type {Set<{key: string, column: string, value: string}>} typed, but not yet saved */
@@ -68,8 +71,9 @@ export class Grid {
     this.#body.ondblclick = () => document.activeElement === this.#cell() && this.#edit();
     this.#body.addEventListener("focusin", ({ target }) => {
       const cell = target instanceof Element && target.closest("td");
-      if (cell && cell.parentElement instanceof HTMLTableRowElement)
-        this.#select(cell.parentElement.sectionRowIndex, cell.cellIndex);
+      if (!cell || !(cell.parentElement instanceof HTMLTableRowElement)) return;
+      this.#below = null;
+      this.#select(cell.parentElement.sectionRowIndex, cell.cellIndex);
     });
   }
 
@@ -95,6 +99,8 @@ export class Grid {
     this.#drawMarks();
     const row = this.#indexOf(selectedKey);
     const column = screen.columns.indexOf(before.columns[this.#column]);
+    const next = before.rows[this.#row + 1];
+    if (hadFocus) this.#below = next ? { key: keyOf(before, next), column: before.columns[this.#column] } : null;
     this.#select(row >= 0 ? row : this.#row, column >= 0 ? column : this.#column);
     const isChosen = column >= 0 && (row >= 0 || selectedKey === this.#removing);
     if (hadFocus) ((isChosen && this.#cell()) || this.#body).focus({ preventScroll: true });
@@ -154,6 +160,7 @@ export class Grid {
   async holdKeysUntil(rows) {
     const holding = { missed: false };
     this.#holding = holding;
+    this.#below = null;
     this.#body.focus({ preventScroll: true });
     await rows;
     if (holding.missed) await pauseInTyping();
@@ -296,15 +303,29 @@ export class Grid {
 
   /** @param {KeyboardEvent} event */
   #onKeyWithoutCell(event) {
+    const below = this.#below && this.#cellAt(this.#below);
+    const isMove = MOVE.test(event.key);
+    // After a move that went nowhere, the user may believe that they are on another cell.
+    if (isMove) this.#below = null;
     if (this.#holding && !MODIFIER.test(event.key)) this.#holding.missed = true;
-    if (this.#holding && (this.#replacesCell(event) || KEY_OF_A_CELL.test(event.key))) {
+    if (this.#holding && (this.#replacesCell(event) || isMove || ACTION_ON_A_CELL.test(event.key))) {
       toast("Nothing was saved: you began before the rows had come. Choose a cell.");
-    } else if (this.#replacesCell(event)) toast("The cell that you had selected has left the list. Choose another.");
-    else if (event.key.startsWith("Arrow")) this.#move(0, 0);
-    else if (event.key === "Escape") this.#body.blur();
+    } else if (event.key === "ArrowDown" && below) below.focus();
+    else if (this.#replacesCell(event) || event.key.startsWith("Arrow")) {
+      toast("The cell that you had selected has left the list. Choose another: click it, or press Esc and then Tab.");
+    } else if (event.key === "Escape") this.#body.blur();
     // Tab would go to a cell of another row, and the rest of the typing with it.
     else if (event.key !== "Tab") return;
     event.preventDefault();
+  }
+
+  /**
+   * By name, since its old position may be another's by now.
+   * @param {{key: string, column: string}} place
+   * @returns {HTMLTableCellElement | undefined}
+   */
+  #cellAt({ key, column }) {
+    return this.#lines.get(key)?.cells[this.#screen.columns.indexOf(column)];
   }
 
   /** @param {number} index */

@@ -20,7 +20,7 @@ export const hasWorkUnderWay = () => unfinished > 0;
 
 /**
  * Has the user asked before they leave, while the element is on the page and holds typed text.
- * @param {HTMLElement} holder
+ * @param {HTMLElement} holder which is `ariaBusy` while a save of its text is under way
  * @param {() => boolean} isUnsaved
  * @returns {() => void} to call when something other than typing changes the answer
  */
@@ -34,9 +34,16 @@ const hasUnsavedText = () => document.querySelector(".unsaved") !== null;
 
 /** Whether the view may be replaced. Work under way carries on elsewhere in the page. */
 export async function mayLeaveView() {
+  if (document.querySelector(".unsaved[aria-busy]")) return mayLeaveSave();
   const question = { title: "Discard what you typed?", accept: "Discard", decline: "Keep editing" };
   const text = element("p", {}, "It isn't saved yet.");
   return !hasUnsavedText() || confirm({ ...question, danger: true, unasked: true }, text);
+}
+
+function mayLeaveSave() {
+  const question = { title: "Leave while it is being saved?", accept: "Leave", decline: "Stay" };
+  const text = "Leaving doesn't take back what you have sent. Anything that you typed but didn't send is discarded.";
+  return confirm({ ...question, danger: true, unasked: true }, element("p", {}, text));
 }
 
 export async function mayLeavePage() {

@@ -21,6 +21,18 @@ const LABELS = {
 };
 
 /**
+ * @typedef {object} Saving
+ * @property {ReturnType<typeof inTurn>} saves
+ * @property {Set<Change[]>} underWay saves that haven't ended. Their fields count as touched, even if they are put back
+ */
+
+/** @type {Map<string, Saving>} by the table's path, since a save outlasts its form */
+const savings = new Map();
+
+/** A colleague changed a setting between two attempts to save it. */
+class ChangedMeanwhile extends Error {}
+
+/**
  * @param {Table} table
  * @param {AbortSignal} signal
  */
@@ -65,9 +77,9 @@ function settingsForm(table, signal) {
   };
   /** @type {Record<string, unknown>} each setting as it was when its field last showed it */
   const seen = {};
-  /** @type {Set<Change[]>} saves that haven't ended. Their fields count as touched, even if they are put back */
-  const underWay = new Set();
-  const saves = inTurn();
+  const saving = savings.get(table.path) ?? { saves: inTurn(), underWay: new Set() };
+  savings.set(table.path, saving);
+  const { saves, underWay } = saving;
   const isBeingSaved = (/** @type {string} */ name) => [...underWay].flat().some((change) => change.name === name);
   const touched = () =>
     Object.entries(controls).filter(
@@ -79,16 +91,18 @@ function settingsForm(table, signal) {
   const follow = () => {
     for (const [name, control] of Object.entries(controls)) {
       const value = stored(name);
-      const untouched = !(name in seen) || entered(control) === seen[name] || entered(control) === value;
-      if (value === undefined || value === seen[name] || !untouched || isBeingSaved(name)) continue;
+      const isUsers = isBeingSaved(name) || (entered(control) !== seen[name] && entered(control) !== value);
+      if (value === undefined || value === seen[name] || (name in seen && isUsers)) continue;
       seen[name] = value;
       Object.assign(control, typeof value === "boolean" ? { checked: value } : { value });
     }
+    view.ariaBusy = underWay.size > 0 ? "true" : null;
     markUnsaved();
   };
   const save = async () => {
     const changes = touched().map(([name, control]) => ({ name, own: entered(control) }));
     underWay.add(changes);
+    view.ariaBusy = "true";
     try {
       await guardAgainstLeaving(saves(() => send(changes)));
     } finally {
@@ -96,17 +110,35 @@ function settingsForm(table, signal) {
       follow();
     }
   };
-  const send = async (/** @type {Change[]} */ changes) => {
+  /**
+   * @param {Change[]} changes
+   * @param {Record<string, unknown>} known the settings that the user has agreed to replace
+   */
+  const contestedOf = async (changes, known) => {
     await table.refresh();
     if (table.failure) throw table.failure;
-    const contested = changes
+    return changes
       .map((change) => ({ ...change, theirs: stored(change.name) }))
-      .filter(({ name, own, theirs }) => theirs !== seen[name] && theirs !== own);
-    if (contested.length > 0 && !(await prefersOwn(table, contested))) return;
-    await write("PATCH", table.path, {
-      body: Object.fromEntries(changes.map(({ name, own }) => [name, own])),
-      expects: "copies",
-    });
+      .filter(({ name, own, theirs }) => theirs !== known[name] && theirs !== own);
+  };
+  const send = async (/** @type {Change[]} */ changes) => {
+    const known = { ...seen };
+    const call = { body: Object.fromEntries(changes.map(({ name, own }) => [name, own])), expects: "copies" };
+    let contested = await contestedOf(changes, known);
+    const compareAgain = async () => {
+      contested = await contestedOf(changes, known);
+      if (contested.length > 0) throw new ChangedMeanwhile();
+    };
+    for (;;) {
+      if (contested.length > 0 && !(await prefersOwn(table, contested))) return;
+      for (const { name, theirs } of contested) known[name] = theirs;
+      try {
+        await write("PATCH", table.path, call, compareAgain);
+        break;
+      } catch (error) {
+        if (!(error instanceof ChangedMeanwhile)) throw error;
+      }
+    }
     for (const { name, own } of changes) seen[name] = own;
     await table.refresh();
     toast("Settings saved");

@@ -188,7 +188,7 @@ class FileUpload {
       "div",
       "actions",
       button("Preview again", () => this.#preview()),
-      button(label, async () => (await this.#stillAgrees()) && this.#commit(agreed), { className: "primary" }),
+      button(label, () => this.#commitPreviewed(agreed), { className: "primary" }),
     );
     this.#previewedVersion = options.base ? this.#table.version : preview.base;
     this.warnIfOutdated();
@@ -207,11 +207,49 @@ class FileUpload {
     );
   }
 
+  /** @param {Query} agreed */
+  async #commitPreviewed(agreed) {
+    if (this.busy) return;
+    this.busy = this.#form.inert = true;
+    try {
+      if (!(await guardAgainstLeaving(this.#stillAgrees()))) return;
+    } finally {
+      this.busy = this.#form.inert = false;
+    }
+    await this.#commit(agreed);
+  }
+
+  /** The read may be slow, so it takes the preview's place meanwhile. */
+  async #refreshUnlessCancelled() {
+    const preview = [...this.#stage.children];
+    const isCancelled = await new Promise((resolve) => {
+      this.#showWork("Uploading", () => resolve(true), element("p", "muted", "Checking that the preview is current…"));
+      this.#table.refresh().then(() => resolve(false));
+    });
+    if (isCancelled) this.#showCancelled();
+    else fill(this.#stage, ...preview);
+    return !isCancelled;
+  }
+
+  /**
+   * @param {string} title
+   * @param {() => void} cancel
+   * @param {Content} progress
+   */
+  #showWork(title, cancel, progress) {
+    fill(this.#stage, element("div", "heading", element("h2", {}, title), button("Cancel", cancel)), progress);
+    this.#stage.focus();
+  }
+
+  #showCancelled() {
+    this.#offer(element("p", "note", "Cancelled. The table is unchanged."));
+  }
+
   /** Asks if the table has changed since the preview, and again if another upload comes while the user thinks. */
   async #stillAgrees() {
     const table = this.#table;
     let seen = this.#previewedVersion;
-    await table.refresh();
+    if (!(await this.#refreshUnlessCancelled())) return false;
     for (let stale = table.version > seen; stale; stale = (table.description?.replaced_at ?? Infinity) > seen) {
       const replaced = !table.description || table.description.replaced_at > seen;
       const what = replaced ? "Someone has replaced or dropped the table" : "Rows have been edited";
@@ -225,7 +263,7 @@ class FileUpload {
         unasked: true,
       };
       if (!(await confirm(question, element("p", {}, text)))) return false;
-      await table.refresh();
+      if (!(await this.#refreshUnlessCancelled())) return false;
       if (!table.description) break;
     }
     if (table.failure) throw table.failure;
@@ -285,18 +323,7 @@ class FileUpload {
     if (this.busy || !this.#form.reportValidity()) return null;
     const cancel = new AbortController();
     const steps = stepsView(Boolean(options.dry_run));
-    const title = element("h2", {}, options.dry_run ? "Previewing" : "Uploading");
-    fill(
-      this.#stage,
-      element(
-        "div",
-        "heading",
-        title,
-        button("Cancel", () => cancel.abort()),
-      ),
-      steps.view,
-    );
-    this.#stage.focus();
+    this.#showWork(options.dry_run ? "Previewing" : "Uploading", () => cancel.abort(), steps.view);
     this.busy = this.#form.inert = true;
     try {
       const newestBase = options.base ? undefined : this.#exportedVersion;
@@ -304,7 +331,7 @@ class FileUpload {
         runUpload(this.#table, this.#file, options, steps.show, cancel.signal, newestBase),
       );
     } catch (error) {
-      if (error === cancel.signal.reason) this.#offer(element("p", "note", "Cancelled. The table is unchanged."));
+      if (error === cancel.signal.reason) this.#showCancelled();
       else if (error instanceof Overtaken) this.#askIfOvertaking(error);
       else await this.#fail(error, options);
       return null;
