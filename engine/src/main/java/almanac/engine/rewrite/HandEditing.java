@@ -43,7 +43,7 @@ public final class HandEditing {
     private static final int LISTED_CONFLICTS = 100;
     private static final int LISTED_BYTES = 64 << 10;
 
-    private record Found(Map<Key, Value> held, Map<Key, byte[]> file) {}
+    private record Found(Map<Key, Value> held, Map<Key, byte[]> file, Map<Key, LaterEdits.Places> edited) {}
 
     private final Node node;
     private final TableName name;
@@ -76,7 +76,8 @@ public final class HandEditing {
 
     /** The run is inline. Throws the refusal, if there is one. */
     public Run run(Lane lane) {
-        List<Base> later = new History(node).basesAfter(table, base);
+        History history = new History(node);
+        List<Base> later = history.basesAfter(table, base);
         if (later == null
                 || !later.stream()
                         .allMatch(next -> next.content() instanceof Base.Live live
@@ -84,6 +85,7 @@ public final class HandEditing {
             throw conflict("The table may have been dropped, or its columns renamed, after version " + base
                     + ". Export it again.");
         }
+        LaterEdits laterEdits = new LaterEdits(history, name, table, base, later);
         Map<Key, HandEdits.Change> changes = node.compute(this::sorted);
         List<Key> keys = List.copyOf(changes.keySet());
         Portions portions =
@@ -94,8 +96,8 @@ public final class HandEditing {
                     next.size(),
                     (reader, count) -> new Found(
                             reader.find(Run.layers(table.snapshot().edits()), next.subList(0, count), lane),
-                            node.fileRows()
-                                    .find(reader, FileRows.Source.of(name, table), next.subList(0, count), lane)));
+                            node.fileRows().find(reader, FileRows.Source.of(name, table), next.subList(0, count), lane),
+                            laterEdits.ofEarlierUploads(reader, next.subList(0, count), lane)));
             List<Key> some = next.subList(0, portion.count());
             Found found = portion.rows();
             from += some.size();
@@ -105,7 +107,8 @@ public final class HandEditing {
                             key,
                             Objects.requireNonNull(changes.get(key)),
                             found.held().get(key),
-                            found.file().get(key));
+                            found.file().get(key),
+                            Objects.requireNonNull(found.edited().get(key)));
                 }
                 return true;
             });
@@ -121,7 +124,6 @@ public final class HandEditing {
     }
 
     private Map<Key, HandEdits.Change> sorted() {
-
         int[] lost = IntStream.range(0, edits.columns().size())
                 .filter(cell -> Schema.indexOf(columns, edits.columns().get(cell)) < 0)
                 .toArray();
@@ -141,15 +143,23 @@ public final class HandEditing {
         return changes;
     }
 
-    private void enter(Key key, HandEdits.Change change, @Nullable Value held, byte @Nullable [] stored) {
+    private void enter(
+            Key key,
+            HandEdits.Change change,
+            @Nullable Value held,
+            byte @Nullable [] stored,
+            LaterEdits.Places edited) {
         long version = table.version() + 1;
         Row file = Row.decode(stored, columns.size());
         Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
+        edited.add(entry, cell -> cell);
         Row row = entry.over(file);
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(cellsOf(change.before()), null);
         List<String> after = inColumns(cellsOf(change.after()), now);
         boolean isDroppedByAFile = now == null && entry.rowEditedAt() <= base;
+        boolean reversesRow = (now == null) != (after == null)
+                && edited.has(now == null ? Entry.Presence.ABSENT : Entry.Presence.PRESENT);
         Map<Integer, byte[]> patch = new HashMap<>();
         List<Integer> contested = new ArrayList<>();
         for (int cell = 0; cell < columns.size(); cell++) {
@@ -158,16 +168,15 @@ public final class HandEditing {
             if (Objects.equals(mine, cellOf(before, cell)) || (mine != null && sources[cell] < 0)) {
                 continue;
             }
-            if (!isDroppedByAFile && !Objects.equals(theirs, mine) && !Objects.equals(theirs, cellOf(before, cell))) {
+            boolean isTheirs = (edited.has(cell) && !reversesRow) || !Objects.equals(theirs, cellOf(before, cell));
+            if (!isDroppedByAFile && isTheirs && !Objects.equals(theirs, mine)) {
                 contested.add(cell);
             }
             if (mine != null) {
                 patch.put(cell, mine.getBytes(UTF_8));
             }
         }
-        // A row is there or not, so no third value can show that a later edit wanted the opposite of the file.
-        Entry.Presence opposite = after == null ? Entry.Presence.PRESENT : Entry.Presence.ABSENT;
-        if (!contested.isEmpty() || (entry.presence() == opposite && entry.rowEditedAt() > base)) {
+        if (reversesRow || !contested.isEmpty()) {
             note(new String(change.key(), UTF_8), contested, now, after);
         } else if (after == null) {
             long since = entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version;

@@ -23,7 +23,7 @@ final class HandEdited {
     /** Whether such a place is in a row that the table has. */
     boolean isContestedInARow;
 
-    /** Whether a later edit holds the absence of a row that the file adds, or the presence of one that it removes. */
+    /** Whether a later edit holds a place that the file changes, with another value than the file's. */
     boolean reversesAnEdit;
 
     HandEdited(Model base, Model file, Model now) {
@@ -39,6 +39,15 @@ final class HandEdited {
                 Place presence = held.places().get(Place.ROW);
                 reversesAnEdit |=
                         presence != null && presence.version() > base.version() && held.isDeletion() == (after != null);
+                held.places().forEach((column, place) -> {
+                    String mine = after == null ? null : after.get(column);
+                    boolean isChanged =
+                            after == null || (mine != null && (before == null || !mine.equals(before.get(column))));
+                    reversesAnEdit |= !column.equals(Place.ROW)
+                            && isChanged
+                            && place.version() > base.version()
+                            && !Objects.equals(mine, place.value());
+                });
             }
         }
     }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.engine.commit.Edit;
+import almanac.engine.history.Reads;
 import almanac.engine.upload.UploadResult;
 import almanac.format.FileChanges;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,9 +143,51 @@ class HandEditsTest {
             assertThatExceptionOfType(AlmanacException.class)
                     .isThrownBy(() -> scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2"))
                     .withMessageContaining("1 row. Row 'k3': a later edit put it, and the file removes it.");
+        });
+    }
 
-            scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2", "k3,mine,3");
-            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,1,1", "k2,2,2", "k3,mine,3");
+    @Test
+    void cellThatALaterEditSetBackIsAConflict() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            String[] changed = {"id,a,b", "k1,mine,1", "k2,mine,2", "k3,3,3"};
+            scene.replace(asEdits, changed);
+            scene.patch("k1", "a=1");
+            scene.put("k2", "a=2", "b=2");
+
+            assertThatExceptionOfType(AlmanacException.class)
+                    .isThrownBy(() -> scene.replace(asEdits, changed))
+                    .withMessageContaining("in 2 rows")
+                    .withMessageContaining("Row 'k1', column 'a': the table has '1', and the file 'mine'.");
+            assertRefused(ErrorCode.CONFLICT, () -> scene.replace(asEdits, "id,a,b", "k2,2,2", "k3,3,3"));
+
+            scene.replace(asEdits, "id,a,b", "k1,1,mine", "k2,2,2", "k3,3,3");
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,1,mine", "k2,2,2", "k3,3,3");
+        });
+    }
+
+    @Test
+    void laterEditsThatHaveSettledAreStillConflicts() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.delete("k1");
+            scene.put("k2", "a=2", "b=2");
+            scene.patch("k3", "a=3");
+            String[] agreeing = {"id,c,b,a", "k2,,2,2", "k3,,3,3"};
+            scene.replace("", "id,a,b", "k2,2,2", "k3,3,3");
+            scene.passHours(13);
+            scene.replace("allow_schema_change=true", agreeing);
+            List<Reads.HeldEdit> held = scene.call(engine -> HeldEdits.read(engine, Scene.TABLE, false, 10));
+            assertThat(held).isEmpty();
+
+            assertThatExceptionOfType(AlmanacException.class)
+                    .isThrownBy(() -> scene.replace(asEdits, "id,a,b", "k1,mine,1", "k3,mine,3"))
+                    .withMessageContaining("Row 'k1': a later edit deleted it, and the file has it.")
+                    .withMessageContaining("Row 'k2': a later edit put it, and the file removes it.")
+                    .withMessageContaining("Row 'k3', column 'a': the table has '3', and the file 'mine'.");
+
+            scene.replace(asEdits, "id,a,b", "k1,1,1", "k2,2,2", "k3,3,mine");
+            assertThat(scene.rows()).hasSize(2).anyMatch(row -> row.matches("k3,.*mine.*"));
         });
     }
 

@@ -1,0 +1,107 @@
+package almanac.engine.rewrite;
+
+import almanac.engine.AlmanacException;
+import almanac.engine.ErrorCode;
+import almanac.engine.TableName;
+import almanac.engine.history.History;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.LayerReader;
+import almanac.format.Base;
+import almanac.format.Entry;
+import almanac.format.Key;
+import almanac.format.Run;
+import almanac.format.Schema;
+import almanac.format.Table;
+import almanac.format.Value;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+
+/** Finds the places of a table that edits after a version have held. Tasks only. */
+final class LaterEdits {
+    private static final Set<ErrorCode> UNREADABLE =
+            Set.of(ErrorCode.VERSION_EXPIRED, ErrorCode.VERSION_NOT_FOUND, ErrorCode.TABLE_DAMAGED);
+
+    /** Those of one key. */
+    final class Places {
+        private final Set<Entry.Presence> presences = EnumSet.noneOf(Entry.Presence.class);
+        private final BitSet cells = new BitSet();
+
+        boolean has(Entry.Presence presence) {
+            return presences.contains(presence);
+        }
+
+        boolean has(int cell) {
+            return cells.get(cell);
+        }
+
+        /** @param positions gives each of the entry's cells its position in the table, or -1 */
+        void add(Entry entry, IntUnaryOperator positions) {
+            if (entry.rowEditedAt() > since) {
+                presences.add(entry.presence());
+            }
+            for (int cell = 0; cell < entry.cellVersions().length; cell++) {
+                if (entry.cellVersions()[cell] > since && positions.applyAsInt(cell) >= 0) {
+                    cells.set(positions.applyAsInt(cell));
+                }
+            }
+        }
+    }
+
+    private final History history;
+    private final TableName name;
+    private final Table table;
+    private final long since;
+    private final List<Base> uploads;
+
+    /** @param uploads those after {@code since}, newest first */
+    LaterEdits(History history, TableName name, Table table, long since, List<Base> uploads) {
+        this.history = history;
+        this.name = name;
+        this.table = table;
+        this.since = since;
+        this.uploads = uploads;
+    }
+
+    /**
+     * For each key, the places of edits that may have settled, which leaves no trace in the table. An edit settles only after an
+     * earlier upload has agreed with it, so it was held at that upload's version.
+     */
+    Map<Key, Places> ofEarlierUploads(LayerReader reader, List<Key> keys, Lane lane) {
+        Map<Key, Places> found = new HashMap<>();
+        keys.forEach(key -> found.put(key, new Places()));
+        for (Base upload : uploads.stream().skip(1).toList()) {
+            try {
+                history.reading(name, upload.version(), then -> {
+                    add(then, reader.find(Run.layers(then.snapshot().edits()), keys, lane), found);
+                    return true;
+                });
+            } catch (AlmanacException e) {
+                throw UNREADABLE.contains(e.code())
+                        ? ErrorCode.CONFLICT
+                                .because("Some edits after version " + since
+                                        + " can no longer be read. Export the table again.")
+                                .with("version", table.version())
+                        : e;
+            }
+        }
+        return found;
+    }
+
+    private void add(Table then, Map<Key, Value> held, Map<Key, Places> found) {
+        List<String> columns = table.schema().cellNames();
+        int[] positions = then.schema().cellNames().stream()
+                .mapToInt(column -> Schema.indexOf(columns, column))
+                .toArray();
+        found.forEach((key, places) -> {
+            Value value = held.get(key);
+            if (value != null) {
+                places.add(value.entry(positions.length, null), cell -> positions[cell]);
+            }
+        });
+    }
+}
