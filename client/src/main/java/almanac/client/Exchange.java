@@ -223,7 +223,7 @@ final class Exchange {
             return null;
         }
         if (response.isRefusal()) {
-            throw refusal(response.problem());
+            throw refusal(response);
         }
         if (response.problem().code().equals("node_too_small")) {
             lookForLargerNode(attempt.node(), response.problem());
@@ -280,12 +280,14 @@ final class Exchange {
         }
     }
 
-    /** A token and a checksum are checked before the idempotency key, so their refusal says nothing of an earlier attempt. */
-    private AlmanacClientException refusal(Problem problem) {
+    /** The refusal of a token or of a damaged body is not the idempotency key's outcome, so it says nothing of an earlier attempt. */
+    private AlmanacClientException refusal(Response response) {
+        Problem problem = response.problem();
         last = problem;
         boolean beforeKey = problem.status() == 401
                 || problem.status() == 403
-                || problem.code().equals("digest_mismatch");
+                || problem.code().equals("digest_mismatch")
+                || response.json().at("/error/broken_body").asBoolean(false);
         return beforeKey && hasUnsettledAttempt() ? giveUp() : new RefusedException(problem);
     }
 

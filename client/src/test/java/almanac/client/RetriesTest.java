@@ -203,6 +203,15 @@ class RetriesTest {
     }
 
     @Test
+    void retryThatCannotBeUnzippedLeavesTheOutcomeUnknown() {
+        Answer broken = new Answer(
+                400, "{\"error\":{\"code\":\"invalid_csv\",\"message\":\"\",\"broken_body\":true}}", Map.of());
+        Table table = answering(PATIENT, Answer.HANG_UP, broken);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
+        assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
     void proxyThatRefusesARetryLeavesTheOutcomeUnknown() {
         Answer gateway = new Answer(404, "{\"error\":{\"code\":404,\"message\":\"No route\"}}", Map.of());
         Table table = answering(PATIENT, new Answer(502, "<html>", Map.of()), gateway);

@@ -68,6 +68,49 @@ class GuardHeadersTest extends ApiContract {
     }
 
     @Test
+    void damagedRetryOfACommittedFileIsNotTakenForAnotherFile() throws IOException {
+        String replace = table + "/replace";
+        for (int rows : List.of(30, 200_000)) {
+            byte[] file = manyRows(rows).getBytes(UTF_8);
+            byte[] gzipped = gzip(file, 1);
+            Http gzip = http.with("Idempotency-Key", "gzip" + rows).with("Content-Encoding", "gzip");
+            Http checked = gzip.with("Content-Digest", crc32c(gzipped));
+            long version = checked.send("POST", replace, gzipped).version();
+            byte[] damaged = flipped(gzipped);
+
+            checked.send("POST", replace, damaged).fails(400, "digest_mismatch");
+            gzip.with("Content-Digest", crc32c(damaged))
+                    .send("POST", replace, damaged)
+                    .fails(422, "idempotency_key_reused");
+            assertThat(checked.send("POST", replace, gzipped).version()).isEqualTo(version);
+        }
+    }
+
+    @Test
+    void retryThatCannotBeUnzippedSaysThatItsBodyIsBroken() {
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString();
+        byte[] zipped = Zstd.compress(manyRows(6000).getBytes(UTF_8));
+        for (String method : List.of("PUT", "POST")) {
+            String path = method.equals("PUT") ? upload + "/parts/1" : table + "/replace";
+            Http zstd = http.with("Idempotency-Key", method).with("Content-Encoding", "zstd");
+            zstd.send(method, path, zipped).ok();
+
+            Http.Reply reply = zstd.send(method, path, Arrays.copyOf(zipped, zipped.length - 1));
+
+            reply.fails(400, "invalid_csv");
+            assertHas(reply.json().path("error"), "{'broken_body':true}");
+            zstd.send(method, path, zipped).ok();
+        }
+    }
+
+    private static byte[] flipped(byte[] bytes) {
+        byte[] damaged = bytes.clone();
+        damaged[bytes.length / 4] ^= 1;
+        return damaged;
+    }
+
+    @Test
     void digestOfAPartIsOfItsZippedBytes() throws IOException {
         String upload = table + "/uploads/"
                 + http.post(table + "/uploads", "").ok().required("upload").asString();

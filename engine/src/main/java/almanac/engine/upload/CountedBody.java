@@ -73,6 +73,13 @@ final class CountedBody implements Body {
                 && refusal.code() != ErrorCode.TOO_LARGE;
     }
 
+    /** Throws if the body was damaged on its way. One that is checked is read to its end for that. */
+    void requireUndamaged() {
+        if (body.isChecked()) {
+            skipRest();
+        }
+    }
+
     /** As {@link #skipRestUntil}, however long it takes. */
     void skipRest() {
         scheduler.await(takeFromParser());

@@ -191,7 +191,14 @@ public final class Uploads {
         }
         intake.requireRoomToRead();
         String digest = intake.digests().like(end.digest());
-        return digest.isEmpty() ? end.result() != null || blamesFile : !digest.equals(end.digest());
+        if (!digest.isEmpty()) {
+            return !digest.equals(end.digest());
+        }
+        if (end.result() == null && !blamesFile) {
+            return false;
+        }
+        body.requireUndamaged();
+        return true;
     }
 
     private UploadResult restore(TableName table, Request request, Restore restore) {

@@ -89,7 +89,8 @@ final class UnzippedBody implements Body, AutoCloseable {
                     }
                 });
             } catch (RuntimeException | Error e) {
-                piece.completeExceptionally(e instanceof CsvFault fault ? fault.locate(part, 1) : e);
+                piece.completeExceptionally(
+                        e instanceof CsvFault fault ? fault.locate(part, 1).with("broken_body", true) : e);
             }
         });
     }

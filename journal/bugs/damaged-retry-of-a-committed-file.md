@@ -1,0 +1,32 @@
+# A damaged retry of a committed upload was told that nothing was written
+
+Names: try19-1
+State: fixed
+
+## Who found it
+
+A tester, which is a model. Another model fixed it.
+
+## How it showed
+
+The reply to a committed upload was lost, and one bit of the retry's gzip body changed on its way. The retry got 422, though it carried a digest, and `almanac upload` ended with exit 5, 3 times of 3.
+
+## Cause
+
+`Uploads.isOfAnotherFile` took a body that stopped the parser for another file, without reading on to where its digest is checked. [The first attempt](damage-long-before-the-end.md) had the same mistake.
+And a zstd body that can't be unzipped gets `invalid_csv`, which the client took for the key's outcome.
+
+## Fix
+
+Such a body is read to its end before the 422, if it has a digest or is zstd. The refusal of zstd data that can't be unzipped has `"broken_body": true`.
+The client treats that like `digest_mismatch`: if another attempt is unsettled, the outcome is unknown.
+
+A damaged gzip or plain body without a digest still gets 422, since nothing tells it from another file.
+
+## Cost
+
+One more field in an error. A file that is really broken zstd, and whose first reply is lost, ends as unknown and not as refused.
+
+## Test
+
+`GuardHeadersTest.damagedRetryOfACommittedFileIsNotTakenForAnotherFile` and `retryThatCannotBeUnzippedSaysThatItsBodyIsBroken`, and `RetriesTest.retryThatCannotBeUnzippedLeavesTheOutcomeUnknown`. All failed before the fix.
