@@ -219,6 +219,7 @@ final class Exchange {
         return new TableName(path("{tenant}"), path("{table}"));
     }
 
+    /** Ask once any JSON of the request has been read, since a retry may be known by those bytes. Any thread. */
     Caller caller() {
         String key = request.getHeader(IDEMPOTENCY_KEY);
         if (key != null) {

@@ -3,7 +3,6 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import almanac.engine.KeyChoice;
@@ -46,7 +45,6 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> create(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         return exchange.withFields(List.of("key", "match", "columns"), body -> {
             if (body.get("key") == null) {
                 throw ErrorCode.INVALID_REQUEST.because("The request lacks key. Add it.");
@@ -55,7 +53,7 @@ final class TableRoutes {
             List<String> columns = body.texts("columns");
             return exchange.commit(() -> {
                 engine.tenants().require(table.tenant());
-                return engine.tables().create(table, caller, key, columns);
+                return engine.tables().create(table, exchange.caller(), key, columns);
             });
         });
     }
@@ -83,7 +81,6 @@ final class TableRoutes {
 
     private CompletableFuture<Reply> configure(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         return exchange.withFields(
                 List.of("copies", "overwrite_edits", "on_clash", "settle_hours", "allow_shrink"), body -> {
                     Long wanted = body.number("copies");
@@ -94,23 +91,21 @@ final class TableRoutes {
                             body.decimal("settle_hours"),
                             body.flag("allow_shrink"));
                     return exchange.run(
-                            () -> engine.tables().configure(table, caller, copies, overwriteEdits, policy),
+                            () -> engine.tables().configure(table, exchange.caller(), copies, overwriteEdits, policy),
                             placement -> Reply.json(settings(placement)));
                 });
     }
 
     private CompletableFuture<Reply> drop(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         return exchange.withoutFields(
-                () -> exchange.commit(() -> engine.tables().drop(table, caller)));
+                () -> exchange.commit(() -> engine.tables().drop(table, exchange.caller())));
     }
 
     private CompletableFuture<Reply> purge(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         return exchange.withoutFields(() -> exchange.run(
-                () -> requireNonNull(engine.builder()).purges().purge(table, caller),
+                () -> requireNonNull(engine.builder()).purges().purge(table, exchange.caller()),
                 erased -> Reply.json(fields("version", erased.through(), "oldest_version", erased.oldestVersion()))));
     }
 

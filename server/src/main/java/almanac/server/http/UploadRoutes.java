@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.AlmanacException;
-import almanac.engine.Caller;
 import almanac.engine.Engine;
 import almanac.engine.ErrorCode;
 import almanac.engine.Ids;
@@ -105,20 +104,21 @@ final class UploadRoutes {
 
     private CompletableFuture<Reply> inOneRequest(Exchange exchange, boolean merges) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         UploadOptions options = options(exchange.options(), merges);
         Encoding encoding = CsvRequest.encoding(exchange);
         String sameAs = exchange.options().text("same_as");
         if (sameAs != null) {
             return exchange.withoutFields(() -> result(exchange, () -> {
                 engine.tenants().require(table.tenant());
-                return builder().uploads().repeat(table, caller, options, sameAs, encoding);
+                return builder().uploads().repeat(table, exchange.caller(), options, sameAs, encoding);
             }));
         }
         Body body = CsvRequest.body(exchange, braids, 1);
         return result(exchange, () -> {
             engine.tenants().require(table.tenant());
-            return builder().uploads().replace(table, caller, options, body, encoding, exchange::releaseBody);
+            return builder()
+                    .uploads()
+                    .replace(table, exchange.caller(), options, body, encoding, exchange::releaseBody);
         });
     }
 
@@ -147,42 +147,39 @@ final class UploadRoutes {
 
     private CompletableFuture<Reply> open(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         boolean merges = "merge".equals(exchange.options().oneOf("mode", "replace", "merge"));
         UploadOptions options = options(exchange.options(), merges);
         return exchange.withoutFields(() -> exchange.run(
                 () -> {
                     engine.tenants().require(table.tenant());
-                    return builder().parts().open(table, caller, options);
+                    return builder().parts().open(table, exchange.caller(), options);
                 },
                 opened -> Reply.json(Reply.fields("upload", Ids.text(opened.upload()), "base", opened.base()))));
     }
 
     private CompletableFuture<Reply> putPart(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         long upload = id(exchange);
         int part = (int) StrictText.number("A part's number", exchange.path("{part}"), 1, Limits.UPLOAD_PARTS);
         Encoding encoding = CsvRequest.encoding(exchange);
         Body body = CsvRequest.body(exchange, braids, part);
         return exchange.run(
-                () -> builder().parts().putPart(table, caller, upload, part, body, encoding),
+                () -> builder().parts().putPart(table, exchange.caller(), upload, part, body, encoding),
                 rows -> Reply.json(Reply.fields("upload", Ids.text(upload), "part", part, "rows", rows)));
     }
 
     private CompletableFuture<Reply> commit(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         long upload = id(exchange);
         boolean wait = exchange.options().flag("wait", true);
         return exchange.withFields(List.of("parts"), body -> {
             int parts = (int) body.requiredNumber("parts", 1, Limits.UPLOAD_PARTS);
             Supplier<Long> accept = () -> {
-                builder().parts().commit(table, caller, upload, parts);
+                builder().parts().commit(table, exchange.caller(), upload, parts);
                 return upload;
             };
             return wait
-                    ? result(exchange, () -> builder().parts().commitAndWait(table, caller, upload, parts))
+                    ? result(exchange, () -> builder().parts().commitAndWait(table, exchange.caller(), upload, parts))
                     : exchange.run(accept, _ -> Reply.json(202, Map.of("upload", Ids.text(upload))));
         });
     }
@@ -195,10 +192,9 @@ final class UploadRoutes {
 
     private CompletableFuture<Reply> abort(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         long upload = id(exchange);
-        return exchange.withoutFields(
-                () -> exchange.run(() -> builder().parts().abort(table, caller, upload), UploadReplies::aborted));
+        return exchange.withoutFields(() ->
+                exchange.run(() -> builder().parts().abort(table, exchange.caller(), upload), UploadReplies::aborted));
     }
 
     private CompletableFuture<Reply> edits(Exchange exchange) {
@@ -216,20 +212,18 @@ final class UploadRoutes {
 
     private CompletableFuture<Reply> undo(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         long upload = id(exchange);
-        return exchange.withoutFields(
-                () -> result(exchange, () -> builder().uploads().undo(table, caller, upload)));
+        return exchange.withoutFields(() ->
+                result(exchange, () -> builder().uploads().undo(table, exchange.caller(), upload)));
     }
 
     private CompletableFuture<Reply> restore(Exchange exchange) {
         TableName table = exchange.table();
-        Caller caller = exchange.caller();
         return exchange.withFields(List.of("version", "base", "on_conflict"), body -> {
             long version = body.requiredNumber("version", 0, Long.MAX_VALUE);
             Long base = base(body);
             Boolean refuse = refuse(body);
-            return result(exchange, () -> builder().uploads().restore(table, caller, version, base, refuse));
+            return result(exchange, () -> builder().uploads().restore(table, exchange.caller(), version, base, refuse));
         });
     }
 
