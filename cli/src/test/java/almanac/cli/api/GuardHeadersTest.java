@@ -104,6 +104,20 @@ class GuardHeadersTest extends ApiContract {
         }
     }
 
+    @Test
+    void noOtherFileTakesTheRefusalOfOneThatCannotBeUnzipped() throws IOException {
+        byte[] whole = gzip(manyRows(6000).replaceFirst("price", "prize").getBytes(UTF_8), 1);
+        byte[] cut = Arrays.copyOf(whole, whole.length - 9);
+        Map.of("/replace", "schema_mismatch", "/replace?base=0", "conflict").forEach((path, code) -> {
+            Http keyed = http.with("Idempotency-Key", code);
+            Http gzip = keyed.with("Content-Encoding", "gzip").with("Content-Digest", crc32c(cut));
+            gzip.send("POST", table + path, cut).fails(409, code);
+
+            keyed.post(table + path, PRICES).fails(422, "idempotency_key_reused");
+            gzip.send("POST", table + path, cut).fails(409, code);
+        });
+    }
+
     private static byte[] flipped(byte[] bytes) {
         byte[] damaged = bytes.clone();
         damaged[bytes.length / 4] ^= 1;

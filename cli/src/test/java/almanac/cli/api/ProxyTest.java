@@ -174,6 +174,21 @@ class ProxyTest extends ApiContract {
         }
     }
 
+    @Test
+    void refusalAfterTheGoAheadIsOfOneFile(@TempDir Path folder) throws Exception {
+        try (Proxy nginx = Proxy.nginx(http.node(), folder, shipped -> shipped)) {
+            for (String text : List.of(PRICES, manyRows(3), PRICES)) {
+                byte[] file = text.getBytes(UTF_8);
+                try (Socket socket = connect(nginx)) {
+                    announce(socket, table + "/replace?base=0", "Idempotency-Key: old\r\n", file);
+
+                    assertThat(finish(socket, file))
+                            .contains(text.equals(PRICES) ? "\"conflict\"" : "\"idempotency_key_reused\"");
+                }
+            }
+        }
+    }
+
     /** Returns the head of the first reply. */
     private String announce(Socket socket, String path, String headers, byte[] file) throws IOException {
         String request = "POST " + path + " HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer " + http.token()

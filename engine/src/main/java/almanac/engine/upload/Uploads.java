@@ -40,7 +40,7 @@ public final class Uploads {
     /** A refusal waits this long for the rest of the file, so that it can tell a retry from another request. */
     private static final long DIGEST_MILLIS = 2000;
 
-    /** Offered only to have the base recorded. A refusal of that holds for whichever file follows under the key. */
+    /** Offered only to have the base recorded. The upload is judged when its file follows, so that a refusal is of that file. */
     private static final String NO_FILE = "0".repeat(64);
 
     private record Replace(String kind, UploadOptions options) {}
@@ -103,14 +103,16 @@ public final class Uploads {
             TableName table, Caller caller, UploadOptions options, String digest, Encoding encoding) {
         Upload draft = draft(table, caller, options, encoding);
         Outcome.Ended end = attempt(draft, () -> null, workflow -> {
-            if (!digest.equals(NO_FILE)) {
-                workflow.setDigest(digest);
+            if (digest.equals(NO_FILE)) {
+                log.checkRoom(table);
+                throw LastFiles.unknown();
             }
+            workflow.setDigest(digest);
             workflow.upload().checkOpening(node.table(table), history);
             log.checkRoom(table);
             return workflow.stageAndCommit(workflow.repeat(digest, encoding), List.of());
         });
-        if (end.upload() != draft.id() && end.digest() == null && Upload.isFaultOfFile(end.problem())) {
+        if (end.upload() != draft.id() && end.digest() == null && isOfOneFile(end)) {
             // Only its bytes tell whether this is the file that was refused.
             throw LastFiles.unknown();
         }
@@ -175,7 +177,7 @@ public final class Uploads {
                 workflow.setDigest(digest);
             } else if (awaitsEnd) {
                 body.skipRest();
-            } else if (Upload.isFaultOfFile(refusal)) {
+            } else {
                 body.skipRestUntil(endMillis);
             }
         } finally {
@@ -183,18 +185,23 @@ public final class Uploads {
         }
     }
 
+    /** Whether a refusal blames its file or has seen all of it. Any other stands for the upload's options alone. */
+    private static boolean isOfOneFile(Outcome.Ended end) {
+        return Upload.isFaultOfFile(end.problem())
+                || (end.read() != null && end.read().rest() == Outcome.BytesRead.Rest.NONE);
+    }
+
     /** A file that can't be parsed has no digest, and may well be the one that was refused for the table's state. */
     private static boolean isOfAnotherFile(Outcome.Ended end, Intake intake, CountedBody body) {
-        boolean blamesFile = Upload.isFaultOfFile(end.problem());
         if (end.digest() == null) {
-            return blamesFile && end.read() != null && !body.repeats(end.read());
+            return isOfOneFile(end) && end.read() != null && !body.repeats(end.read());
         }
         intake.requireRoomToRead();
         String digest = intake.digests().like(end.digest());
         if (!digest.isEmpty()) {
             return !digest.equals(end.digest());
         }
-        if (end.result() == null && !blamesFile) {
+        if (end.result() == null && !Upload.isFaultOfFile(end.problem())) {
             return false;
         }
         body.requireUndamaged();
