@@ -194,6 +194,30 @@ class UploadTest {
     }
 
     @Test
+    void runThatJoinsAnothersUploadAbortsItsOwn() throws Exception {
+        almanac.write("joined.csv", FILE);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = interrupt(valve, "acme/joined joined.csv");
+            valve.open();
+            Path state = Files.createDirectory(almanac.home().resolve("late-state"));
+            FutureTask<Path> bookmarkAppears = new FutureTask<>(() -> {
+                Files.move(state, state.resolveSibling("early-state"));
+                return Files.createSymbolicLink(state, state.resolveSibling("state"));
+            });
+            valve.beforeTheNextComparison(bookmarkAppears);
+
+            Result joiner = almanac.start(Map.of("XDG_STATE_HOME", state.toString()), upload)
+                    .finish();
+
+            assertThat(joiner.expect(Exit.OK).err()).contains("Resuming upload");
+            Table table = cluster.client().table("acme/joined");
+            assertThat(valve.uploads().stream()
+                            .map(id -> table.upload(id).status().state()))
+                    .containsExactlyInAnyOrder("committed", "aborted");
+        }
+    }
+
+    @Test
     void anotherBuildSkipsNoPartSinceItMayCutElsewhere() throws Exception {
         almanac.write("rebuilt.csv", FILE);
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {

@@ -21,11 +21,14 @@ final class Valve implements AutoCloseable {
 
     private static final Pattern PART = Pattern.compile("PUT \\S+/parts/(\\d+) ");
     private static final Pattern EDITS = Pattern.compile("POST \\S+/edits ");
+    private static final Pattern OPENED = Pattern.compile("\\{\"upload\":\"(\\w+)\",\"base\"");
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Set<Integer> parts = ConcurrentHashMap.newKeySet();
     private volatile Runnable beforeEdits = () -> {};
     private final Map<Integer, Runnable> beforeParts = new ConcurrentHashMap<>();
+    private volatile Runnable beforeComparison = () -> {};
+    private final Set<String> uploads = ConcurrentHashMap.newKeySet();
     private volatile int swallowedPart;
     private volatile boolean used;
     private volatile boolean isCut;
@@ -79,6 +82,16 @@ final class Valve implements AutoCloseable {
         beforeParts.put(part, meanwhile);
     }
 
+    /** As {@link #beforeTheNextBatch}, for the question about a table's last file. */
+    void beforeTheNextComparison(Runnable meanwhile) {
+        beforeComparison = meanwhile;
+    }
+
+    /** The ids of the uploads that were opened through it. */
+    Set<String> uploads() {
+        return uploads;
+    }
+
     /** Passes on the requests that match, and hangs up when their reply comes. */
     void loseRepliesTo(Pattern request) {
         unanswered = request;
@@ -102,6 +115,11 @@ final class Valve implements AutoCloseable {
         beforeEdits = () -> {};
     }
 
+    private synchronized void holdComparison() {
+        beforeComparison.run();
+        beforeComparison = () -> {};
+    }
+
     private void pump(Socket from, Socket to) {
         try (from;
                 to) {
@@ -120,6 +138,10 @@ final class Valve implements AutoCloseable {
                 if (EDITS.matcher(text).find()) {
                     holdBatch();
                 }
+                if (text.contains("/last-file ")) {
+                    holdComparison();
+                }
+                OPENED.matcher(text).results().forEach(opened -> uploads.add(opened.group(1)));
                 Matcher part = PART.matcher(text);
                 if (part.find()) {
                     int number = Integer.parseInt(part.group(1));

@@ -112,7 +112,7 @@ public final class UploadCommand extends TableCommand {
         }
         try (Progress progress = new Progress(quiet, () -> "Reading " + count(files.size(), "file"))) {
             ManyFiles many = new ManyFiles(table, files, options, parallel, progress);
-            return fromFile(table, many, bookmarkOf(table, many.identity()));
+            return fromFile(table, many, bookmarkOf(table, many.identity()), /* hasOpened= */ false);
         }
     }
 
@@ -145,14 +145,15 @@ public final class UploadCommand extends TableCommand {
             }
             Bookmark bookmark = bookmarkOf(table, identity.get());
             // An interrupted run may have committed it already.
-            Optional<UploadResult> unsent = bookmark.key().isPresent() || options.merge || options.asEdits
-                    ? Optional.empty()
-                    : unlessSent(table, transfer, bookmarkOf(table, List.of(identity.get(), "unsent")));
+            boolean compares = bookmark.key().isEmpty() && !options.merge && !options.asEdits;
+            Optional<UploadResult> unsent = compares
+                    ? unlessSent(table, transfer, bookmarkOf(table, List.of(identity.get(), "unsent")))
+                    : Optional.empty();
             if (unsent.isPresent()) {
                 output.remark("This is the table's last file again, so it was not sent.");
                 return unsent.get();
             }
-            return fromFile(table, transfer, bookmark);
+            return fromFile(table, transfer, bookmark, /* hasOpened= */ compares);
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
         }
@@ -218,7 +219,8 @@ public final class UploadCommand extends TableCommand {
         return result;
     }
 
-    private UploadResult fromFile(Table table, InParts transfer, Bookmark bookmark)
+    /** @param hasOpened whether this run has an upload under its own key already */
+    private UploadResult fromFile(Table table, InParts transfer, Bookmark bookmark, boolean hasOpened)
             throws IOException, InterruptedException {
         Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
         Exit ifCutOff = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
@@ -227,6 +229,13 @@ public final class UploadCommand extends TableCommand {
                     .map(transfer::open)
                     .filter(earlier -> stillCounts(table, earlier))
                     .orElseGet(() -> transfer.open(remember(bookmark, idempotencyKey.value())));
+            if (hasOpened && earlierKey.isPresent()) {
+                // Another run of the same command has begun meanwhile, and this one may have joined it.
+                Upload own = transfer.open(idempotencyKey.value());
+                if (!own.id().equals(upload.id())) {
+                    discard(own);
+                }
+            }
             UploadStatus status = upload.status();
             UploadResult result;
             if (status.state().equals("open")) {
