@@ -48,7 +48,7 @@ class GrownNodesTest {
     void everyWriteToATableGetsItsRefusalAgain(@TempDir Path home) throws Exception {
         Path folder = home.resolve("cluster");
         LocalCluster small = LocalCluster.create(
-                folder, new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "24"), null));
+                folder, new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
         Http builder =
                 new Http(small.config().node("build-1").url(), small.config().adminToken(), Map.of());
         try {
@@ -58,7 +58,7 @@ class GrownNodesTest {
             small.killAll();
 
             Path config = folder.resolve("cluster.json");
-            Files.writeString(config, Files.readString(config).replaceFirst("(budget_megabytes\\D+)24", "$1192"));
+            Files.writeString(config, Files.readString(config).replaceFirst("(budget_megabytes\\D+)32", "$1192"));
             LocalCluster.open(folder).up();
 
             assertAllTooLarge(builder);
