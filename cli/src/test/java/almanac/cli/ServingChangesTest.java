@@ -1,15 +1,20 @@
 package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import almanac.cli.cluster.ClusterFiles;
 import almanac.cli.cluster.LocalCluster;
+import almanac.cli.cluster.Membership;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +67,24 @@ class ServingChangesTest {
 
         assertThat(map.read().of(Draining.FAMILY)).isEmpty();
         Installation.await("it has a copy", () -> holders().contains("serve-3"));
+    }
+
+    @Test
+    void changeIsRefusedInAFolderThatMissedTheLastOne() throws Exception {
+        Path old = Files.createDirectory(almanac.home().resolve("old"));
+        for (String file : List.of(ClusterConfig.FILE, "admin.token", "cluster.secret")) {
+            Files.copy(cluster.config().folder().resolve(file), old.resolve(file));
+        }
+        almanac.ok("cluster add serve --dir data");
+
+        try (Membership stale = new Membership(LocalCluster.open(old), _ -> {}, false)) {
+            assertThatThrownBy(() ->
+                            assertTimeoutPreemptively(Duration.ofMinutes(2), () -> stale.remove("serve-1", false)))
+                    .hasMessageContaining("node-1 runs with another cluster.json");
+        }
+        assertThat(LocalCluster.open(old).config().nodes())
+                .isEqualTo(cluster.config().nodes());
+        assertThat(map.read().of(Draining.FAMILY)).isEmpty();
     }
 
     private List<String> holders() {

@@ -18,6 +18,7 @@ import almanac.server.node.OperatorMap;
 import almanac.server.store.Leavers;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class Membership implements AutoCloseable {
     private static final int LOOKS = 5;
     private static final int TABLES_NAMED = 5;
+    /** Nodes read cluster.json every second. */
+    private static final Duration REREADING = Duration.ofSeconds(5);
     /** Running pointer nodes never forget a peer's address, so the id of one that was removed isn't given out again. */
     private static final Family<Draining> RETIRED = Family.of("retired/", Draining.class);
 
@@ -243,6 +246,7 @@ public final class Membership implements AutoCloseable {
     /** Two changes of the stores or the pointers at once could lose data, so a change waits for the last. */
     private Rollout check(ClusterConfig next, NodeConfig changed) throws IOException, InterruptedException {
         next.requireEveryRole();
+        requireFileOfTheNodes(changed);
         List<NodeConfig> lost = cluster.nodes().stream()
                 .filter(node -> !node.equals(changed) && !needs(changed, node) && !Ports.isListening(node))
                 .toList();
@@ -264,6 +268,26 @@ public final class Membership implements AutoCloseable {
             }
         }
         return rollout;
+    }
+
+    /** A change that starts from an old copy of cluster.json would undo those since, unchecked and all at once. */
+    private void requireFileOfTheNodes(NodeConfig changed) throws InterruptedException {
+        for (NodeConfig node : cluster.nodes()) {
+            long deadlineNanos = System.nanoTime() + REREADING.toNanos();
+            while (!node.equals(changed) && runsWithAnotherFile(node)) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new ClusterException(
+                            "%s runs with another cluster.json than the one in %s. Copy the newest to every machine first"
+                                    .formatted(node.id(), cluster.folder()));
+                }
+                Thread.sleep(200);
+            }
+        }
+    }
+
+    private boolean runsWithAnotherFile(NodeConfig node) {
+        String own = cluster.digest();
+        return !watch.seenBy(node).of(node).at("/config/digest").asString(own).equals(own);
     }
 
     /** A change of the stores restarts every node, and one of the pointer nodes takes all of those. */
