@@ -24,7 +24,7 @@ The simulation's model demands the refusal, after later uploads too.
 Left as they were:
 
 - A later `clear` holds nothing, so the file may add that row.
-- A later edit that repeats a cell's old value gives it no other value, so the file may change that cell.
+- A later edit that repeats a cell's old value. That was wrong: see [as-edits-over-a-cell-set-back](as-edits-over-a-cell-set-back.md).
 - A later patch that filled a column that the file lacks was already a conflict with the row's removal.
 
 ## Cost

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import almanac.engine.AlmanacException;
+import almanac.engine.Caller;
 import almanac.engine.ErrorCode;
+import almanac.engine.catalog.EditPolicy;
 import almanac.engine.commit.Edit;
 import almanac.engine.history.Reads;
 import almanac.engine.upload.UploadResult;
@@ -170,12 +172,15 @@ class HandEditsTest {
     void laterEditsThatHaveSettledAreStillConflicts() {
         Scene.nightly(scene -> {
             String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.call(engine -> engine.tables()
+                    .configure(
+                            Scene.TABLE, new Caller("admin", "settle"), null, null, new EditPolicy(null, 0.0, null)));
             scene.delete("k1");
             scene.put("k2", "a=2", "b=2");
             scene.patch("k3", "a=3");
             String[] agreeing = {"id,c,b,a", "k2,,2,2", "k3,,3,3"};
             scene.replace("", "id,a,b", "k2,2,2", "k3,3,3");
-            scene.passHours(13);
+            scene.outside.sleep(100);
             scene.replace("allow_schema_change=true", agreeing);
             List<Reads.HeldEdit> held = scene.call(engine -> HeldEdits.read(engine, Scene.TABLE, false, 10));
             assertThat(held).isEmpty();
