@@ -1,7 +1,9 @@
 package almanac.engine.history;
 
+import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.admit.Charge;
+import almanac.engine.catalog.Claims;
 import almanac.engine.storage.TableScan;
 import almanac.format.Records;
 import almanac.format.Table;
@@ -18,6 +20,8 @@ final class Export {
     private static final long SLOW_MILLIS = 200;
     /** A slice is held as it is stored, as rows, and as text. */
     private static final int COPIES = 3;
+
+    private static final long PIN_CHECK_MILLIS = 5000;
 
     private final Node node;
     private final Table table;
@@ -36,7 +40,7 @@ final class Export {
         charge.awaitInTurn(sliceCost);
     }
 
-    void write(TableScan scan, Reads.Output output) {
+    void write(TableScan scan, Claims.Held pin, Reads.Output output) {
         output.begin(table.version(), table.schema());
         Deque<CompletableFuture<byte[]>> ahead = new ArrayDeque<>();
         int depth = 1;
@@ -47,6 +51,9 @@ final class Export {
 
             CompletableFuture<?> written = output.write(node.await(ahead.remove()));
             boolean isSlow = !node.scheduler().awaitDone(written, SLOW_MILLIS);
+            do {
+                require(pin);
+            } while (!node.scheduler().awaitDone(written, PIN_CHECK_MILLIS));
             node.await(written);
             if (isSlow && depth > 1) {
                 depth--;
@@ -54,6 +61,13 @@ final class Export {
             } else if (!isSlow && depth < MOST_SLICES && charge.tryAdd(sliceCost)) {
                 depth++;
             }
+        }
+    }
+
+    /** A purge closes the pin, and the scan would keep its rows on this node's disk for as long as the reader likes. */
+    private void require(Claims.Held pin) {
+        if (!node.catalog().holds(pin.guard())) {
+            throw ErrorCode.UNAVAILABLE.because("The export was cut off by a purge or a fault. Try again.");
         }
     }
 

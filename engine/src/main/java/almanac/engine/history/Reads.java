@@ -239,7 +239,7 @@ public final class Reads {
             try (History.Pinned pinned = history.pin(name, wanted)) {
                 return history.unlessExpired(name, wanted, () -> {
                     try (TableScan scan = TableScan.of(node, local, pinned.table())) {
-                        export.write(scan, output);
+                        export.write(scan, pinned.claim(), output);
                     }
                     return true;
                 });

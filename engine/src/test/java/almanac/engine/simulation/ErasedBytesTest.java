@@ -167,11 +167,13 @@ class ErasedBytesTest {
             scene.delete("k0");
 
             purge(scene, "purge");
+            assertThat(export).isNotDone();
             awaitDone(scene);
 
-            assertThat(export).isNotDone();
             assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(purged);
             assertThat(scene.rows()).hasSize(199);
+            // Until it ends, its builder's disk has the edits that it reads.
+            scene.cluster.within(10_000, "the export is cut off", export::isCompletedExceptionally);
         });
     }
 
