@@ -17,13 +17,13 @@ The conflict was found in the table's entry for the key, and an upload drops an 
 
 ## Fix
 
-An edit settles only after an earlier upload agreed with it. So `LaterEdits` also reads the entries at the version of each upload since the base but the last. If one of those can't be read any more, the file gets 409.
+An edit settles only after an earlier upload agreed with it. So `LaterEdits` also reads the entries just before each upload since the base but the first. If one of those can't be read any more, the file gets 409.
 
 Refusing every export that is two uploads old would have been simpler, but the docs accept those.
 
 ## Cost
 
-Such a file takes one more read of its keys' edits for each of those uploads, while the table's other writes wait. An edit that was held then and has ended in another way conflicts too.
+Such a file takes one more read of its keys' edits for each of those uploads, while the table's other writes wait. An edit that such an upload has ended in another way conflicts too.
 
 ## Test
 

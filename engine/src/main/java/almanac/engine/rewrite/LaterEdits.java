@@ -30,6 +30,7 @@ final class LaterEdits {
     final class Places {
         private final Set<Entry.Presence> presences = EnumSet.noneOf(Entry.Presence.class);
         private final BitSet cells = new BitSet();
+        private long newest = since;
 
         boolean has(Entry.Presence presence) {
             return presences.contains(presence);
@@ -39,8 +40,17 @@ final class LaterEdits {
             return cells.get(cell);
         }
 
-        /** @param positions gives each of the entry's cells its position in the table, or -1 */
+        /**
+         * Takes the key's entries oldest first. A put, deletion or clear ends the edits before it.
+         *
+         * @param positions gives each of the entry's cells its position in the table, or -1
+         */
         void add(Entry entry, IntUnaryOperator positions) {
+            if (entry.rowEditedAt() > newest) {
+                presences.clear();
+                cells.clear();
+            }
+            newest = Math.max(newest, entry.version());
             if (entry.rowEditedAt() > since) {
                 presences.add(entry.presence());
             }
@@ -68,15 +78,15 @@ final class LaterEdits {
     }
 
     /**
-     * For each key, the places of edits that may have settled, which leaves no trace in the table. An edit settles only after an
-     * earlier upload has agreed with it, so it was held at that upload's version.
+     * For each key, the places of edits that may have settled, which leaves no trace in the table. Such an edit was held just before
+     * an upload, and the first one after it settles nothing.
      */
     Map<Key, Places> ofEarlierUploads(LayerReader reader, List<Key> keys, Lane lane) {
         Map<Key, Places> found = new HashMap<>();
         keys.forEach(key -> found.put(key, new Places()));
-        for (Base upload : uploads.stream().skip(1).toList()) {
+        for (Base upload : uploads.reversed().stream().skip(1).toList()) {
             try {
-                history.reading(name, upload.version(), then -> {
+                history.reading(name, upload.version() - 1, then -> {
                     add(then, reader.find(Run.layers(then.snapshot().edits()), keys, lane), found);
                     return true;
                 });

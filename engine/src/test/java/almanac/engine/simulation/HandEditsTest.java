@@ -197,6 +197,23 @@ class HandEditsTest {
     }
 
     @Test
+    void editsThatWereClearedBetweenOrAfterLaterUploadsAreNoConflict() {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            scene.patch("k1", "a=theirs");
+            scene.delete("k4");
+            scene.replace("", FILE);
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k1"));
+            scene.replace("", FILE);
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k4"));
+
+            scene.replace(asEdits, "id,a,b", "k1,mine,1", "k2,2,2", "k3,3,3", "k4,4,4");
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,1", "k2,2,2", "k3,3,3", "k4,4,4");
+        });
+    }
+
+    @Test
     void cellThatALaterUploadChangedIsAConflict() {
         Scene.nightly(scene -> {
             String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
