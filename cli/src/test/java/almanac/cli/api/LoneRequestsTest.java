@@ -13,6 +13,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
@@ -28,8 +31,7 @@ class LoneRequestsTest {
         LocalCluster nodes = withSmallBudgets(folder);
         try {
             nodes.up();
-            Http committer = new Http(
-                    nodes.config().node("commit-1").url(), nodes.config().adminToken(), Map.of());
+            Http committer = admin(nodes, "commit-1");
             committer.put("/v1/tenants/acme", "").ok();
 
             List<String> names = IntStream.range(0, 99)
@@ -68,18 +70,9 @@ class LoneRequestsTest {
         LocalCluster nodes = withSmallBudgets(folder);
         try {
             nodes.up();
-            Http committer = new Http(
-                    nodes.config().node("commit-1").url(), nodes.config().adminToken(), Map.of());
-            committer.put("/v1/tenants/acme", "").ok();
-            committer.put(TABLES + "t", "{'key':'k','columns':['k','a']}").ok();
-            String row = "'a':'" + "x".repeat(100_000) + "'";
-            long version =
-                    committer.post(TABLES + "t/edits", batch(1, "put", row)).version();
-            String token = committer
-                    .post("/v1/tenants/acme/tokens", "{'access':'read'}")
-                    .ok()
-                    .required("token")
-                    .asString();
+            Http committer = admin(nodes, "commit-1");
+            long version = tableOfOneLargeRow(committer, "acme");
+            String token = readToken(committer, "acme");
             NodeConfig server = nodes.config().node("serve-1");
 
             SoftAssertions.assertSoftly(each -> {
@@ -101,6 +94,57 @@ class LoneRequestsTest {
         }
     }
 
+    @Test
+    void pipelineBehindALargeUnreadReplyLeavesRoomForOtherTenants(@TempDir Path folder) throws Exception {
+        LocalCluster nodes = withSmallBudgets(folder);
+        try {
+            nodes.up();
+            Http committer = admin(nodes, "commit-1");
+            long version = tableOfOneLargeRow(committer, "acme");
+            String row = "/v1/tenants/other/tables/t/rows/0?min_version=" + tableOfOneLargeRow(committer, "other");
+            Http other = admin(nodes, "serve-1").as(readToken(committer, "other"));
+            other.get(row).ok();
+            NodeConfig server = nodes.config().node("serve-1");
+            String echo = "ECHO " + "x".repeat(1000) + "\r\n";
+
+            try (ExecutorService writer = Executors.newSingleThreadExecutor();
+                    Wire wire = new Wire(server.host(), server.respPort())) {
+                assertThat(wire.send("AUTH " + readToken(committer, "acme") + "\r\n")
+                                .line())
+                        .isEqualTo("+OK");
+                assertThat(wire.send(lookup(version, keys(295, 0))).line()).startsWith("*");
+                Future<Wire> sent = writer.submit(() -> wire.send(echo.repeat(20_000) + "QUIT\r\n"));
+                // After a second of this the connection reads ahead.
+                Thread.sleep(3000);
+                other.get(row).ok();
+                assertThat(wire.rest().lines().filter("$1000"::equals).count()).isEqualTo(20_000);
+                sent.get();
+            }
+        } finally {
+            nodes.killAll();
+        }
+    }
+
+    private static Http admin(LocalCluster nodes, String node) {
+        return new Http(nodes.config().node(node).url(), nodes.config().adminToken(), Map.of());
+    }
+
+    /** Returns its version. */
+    private static long tableOfOneLargeRow(Http admin, String tenant) {
+        String path = "/v1/tenants/" + tenant;
+        admin.put(path, "").ok();
+        admin.put(path + "/tables/t", "{'key':'k','columns':['k','a']}").ok();
+        return admin.post(path + "/tables/t/edits", batch(1, "put", "'a':'" + "x".repeat(100_000) + "'"))
+                .version();
+    }
+
+    private static String readToken(Http admin, String tenant) {
+        return admin.post("/v1/tenants/" + tenant + "/tokens", "{'access':'read'}")
+                .ok()
+                .required("token")
+                .asString();
+    }
+
     private static LocalCluster withSmallBudgets(Path folder) throws IOException {
         return LocalCluster.create(
                 folder.resolve("cluster"),
@@ -112,14 +156,17 @@ class LoneRequestsTest {
                 .toList();
     }
 
-    /** The error, or else the last line that comes before the connection ends: that of a PING, if it lasts. */
-    private static String overResp(NodeConfig node, String token, long version, List<String> keys) {
-        String command = Stream.concat(Stream.of("LOOKUP", "acme/t", "" + version), keys.stream())
+    private static String lookup(long version, List<String> keys) {
+        return Stream.concat(Stream.of("LOOKUP", "acme/t", "" + version), keys.stream())
                 .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
                 .collect(joining("", "*" + (keys.size() + 3) + "\r\n", ""));
+    }
+
+    /** The error, or else the last line that comes before the connection ends: that of a PING, if it lasts. */
+    private static String overResp(NodeConfig node, String token, long version, List<String> keys) {
         try (Wire wire = new Wire(node.host(), node.respPort())) {
             assertThat(wire.send("AUTH " + token + "\r\n").line()).isEqualTo("+OK");
-            String first = wire.send(command).line();
+            String first = wire.send(lookup(version, keys)).line();
             if (first.startsWith("-")) {
                 return first;
             }

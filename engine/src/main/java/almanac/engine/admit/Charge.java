@@ -42,8 +42,17 @@ public final class Charge implements AutoCloseable {
      * those, and counts as light while it is no larger.
      */
     public boolean tryAddFor(long workBytes, long amount) {
+        return tryAdd(workBytes, amount, Math.max(Limits.LIGHT_BYTES, workBytes));
+    }
+
+    /** As {@link #tryAddFor}, for what only queues behind that work, and so is no lighter for it. */
+    public boolean tryAddBehind(long workBytes, long amount) {
+        return tryAdd(workBytes, amount, Limits.LIGHT_BYTES);
+    }
+
+    private boolean tryAdd(long workBytes, long amount, long mostLightBytes) {
         long own = bytes();
-        boolean light = own + amount <= Math.max(Limits.LIGHT_BYTES, workBytes);
+        boolean light = own + amount <= mostLightBytes;
         return budget.tryTake(tenant, own + besideBytes + workBytes, amount, light) && keep(amount);
     }
 

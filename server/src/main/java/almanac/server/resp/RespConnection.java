@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
+import almanac.engine.Limits;
 import almanac.engine.admit.Charge;
 import almanac.engine.serve.Lookups;
 import almanac.server.http.Failures;
@@ -43,6 +44,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** With this much input ahead of it, a connection reads no more. */
     private static final int AHEAD_BYTES = 64 << 10;
 
+    /** Between two turns come at most that input, the read that passes it, and what TLS had kept of a record. */
+    private static final int READ_BYTES = 3 * AHEAD_BYTES;
+
     /** Of a pipeline whose replies aren't read, a connection holds up to this part of the node's budget, and this many bytes. */
     private static final int PART_OF_BUDGET = 8;
 
@@ -64,6 +68,8 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable ScheduledFuture<?> stallCheck;
     private @Nullable Charge charge;
+    /** The part of the charge that is for commands, with those of the next read. */
+    private long commandRoom;
     /** Whether the socket has taken nothing of the unsent replies since the last check. */
     private boolean stuck;
     /** The parser whose command has yet to run. */
@@ -384,10 +390,6 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     private void flush() {
         boolean needsFlush = replies.sendStaged();
         watchForDeepPipeline();
-        setReading(!inputEnded
-                && (ending
-                        || readAhead.readsOn()
-                        || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
         boolean over = ending && replies.isEmpty() && putOff.isEmpty();
         if (!over) {
             // A flush is also what tells the handler of idle connections that this is none.
@@ -402,6 +404,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
         }
         chargeBuffers();
+        chargeNextRead();
+        setReading(!inputEnded
+                && (ending
+                        || readAhead.readsOn()
+                        || (isKeepingUp() && (drained || parser.unreadBytes() <= AHEAD_BYTES))));
         if (over && !ended && channel.isOpen()) {
             ended = true;
             channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
@@ -460,31 +467,52 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void chargeBuffers() {
+        boolean outgrown = commandBytes() - commandRoom > Limits.LIGHT_BYTES;
+        commandRoom = commandBytes();
         long unsent = replies.unsentBytes();
-        long bytes = (commandBytes() + unsent) / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES;
+        long bytes = (commandRoom + unsent) / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES;
         if (bytes == (charge == null ? 0 : charge.bytes()) || !channel.isActive()) {
             return;
         }
+        Charge held = payersCharge();
+        long more = bytes - held.bytes();
+        long workBytes = replies.nextCommandBytes();
+        if (more < 0 || ending) {
+            held.force(more);
+        } else if (!(outgrown ? held.tryAddBehind(workBytes, more) : held.tryAddFor(workBytes, more))) {
+            boolean isAhead = (readAhead.readsOn() || readAhead.isFull()) && parser.unreadBytes() > AHEAD_BYTES;
+            if (isAhead && !outgrown) {
+                // It takes in no more until it has run what it holds.
+                held.force(more);
+                readAhead.setFull(true);
+            } else if (!isAhead && unsent > 0) {
+                drop();
+            } else {
+                refuseRest(held.refusalOf(more));
+            }
+        }
+    }
+
+    /** A large buffer grows in large steps, so it reads ahead only once it has the room for the next. */
+    private void chargeNextRead() {
+        if (!readAhead.readsOn() || ending || inputEnded || parser.heldBytes() <= AHEAD_BYTES) {
+            return;
+        }
+        long growth = parser.mostGrowthFor(READ_BYTES);
+        if (growth == 0 || payersCharge().tryAddBehind(replies.nextCommandBytes(), growth)) {
+            commandRoom += growth;
+        } else {
+            readAhead.setFull(true);
+        }
+    }
+
+    private Charge payersCharge() {
         if (charge != null && !charge.tenant().equals(session.payer())) {
             charge.close();
             charge = null;
         }
         charge = charge != null ? charge : session.budget().open(session.payer());
-        long more = bytes - charge.bytes();
-        if (more < 0 || ending) {
-            charge.force(more);
-        } else if (!charge.tryAddFor(replies.nextCommandBytes(), more)) {
-            if ((readAhead.readsOn() || readAhead.isFull()) && parser.unreadBytes() > AHEAD_BYTES) {
-                // It takes in no more until it has run what it holds.
-                charge.force(more);
-                readAhead.setFull(true);
-                setReading(false);
-            } else if (unsent > 0) {
-                drop();
-            } else {
-                refuseRest(charge.refusalOf(more));
-            }
-        }
+        return charge;
     }
 
     /** Past the handlers of Vert.x and TLS, whose close waits for the client to read. */

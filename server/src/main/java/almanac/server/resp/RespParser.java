@@ -117,6 +117,12 @@ final class RespParser {
         return input.length + (long) Integer.BYTES * spans.length;
     }
 
+    /** The most by which that memory grows if it is fed so many bytes, in any pieces. */
+    long mostGrowthFor(int more) {
+        int needed = limit - commandStart + more;
+        return needed > input.length ? withSpare(needed) - input.length : 0;
+    }
+
     /** The size of the present command, as it was sent. */
     int commandBytes() {
         return position - commandStart;
@@ -186,13 +192,17 @@ final class RespParser {
     private void reserve(int more) {
         if (more > input.length - limit) {
             int kept = limit - commandStart;
-            byte[] target = kept + more > input.length ? new byte[Math.max(kept + more, kept + kept / 2)] : input;
+            byte[] target = kept + more > input.length ? new byte[Math.max(kept + more, withSpare(kept))] : input;
             System.arraycopy(input, commandStart, target, 0, kept);
             input = target;
             position -= commandStart;
             commandStart = 0;
             limit = kept;
         }
+    }
+
+    private static int withSpare(int bytes) {
+        return bytes + bytes / 2;
     }
 
     private void startCommand() {
