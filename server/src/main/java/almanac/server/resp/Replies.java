@@ -196,7 +196,8 @@ final class Replies {
         if (slot.later != null) {
             awaitedKeys -= slot.later.keys();
             holdingUp -= slot.later.holdsUpOthers() ? 1 : 0;
-            slot.later.charge().close();
+            // The work of a reply that is discarded runs on.
+            slot.later.charge().keepUntil(slot.later.reply());
         }
     }
 }
