@@ -123,6 +123,13 @@ public record Installation(Path home) {
         }
     }
 
+    static void signal(String signal, ProcessHandle process) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("kill", signal, Long.toString(process.pid()))
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     private Path temporary() throws IOException {
         return Files.createTempFile(home, "command", "");
     }

@@ -35,6 +35,41 @@ class LostNodesTest {
     }
 
     @Test
+    void frozenNodeIsRemovedThoughItIsTheFirst(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+                + " 127.0.0.1=commit 127.0.0.1=pointer,store,commit,build,serve");
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        PointerService.format(cluster.config(), cluster.config().nodes().getLast());
+        try {
+            cluster.up();
+            Installation.signal("-STOP", cluster.process("commit-1").orElseThrow());
+
+            almanac.ok("cluster remove --dir data commit-1");
+
+            assertThat(cluster.process("commit-1")).isEmpty();
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    @Test
+    void storeNodeIsNotRemovedIfTheRestartsWouldFindOneCopy(@TempDir Path home) throws Exception {
+        Installation almanac = Installation.in(home);
+        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+                + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=store,serve 127.0.0.1=store 127.0.0.1=store");
+        LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
+        PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
+        try {
+            ServingNodes.startWithATable(almanac, cluster);
+
+            assertThat(almanac.run("cluster remove --dir data node-2").err()).contains("acme/t has only one copy");
+        } finally {
+            cluster.killAll();
+        }
+    }
+
+    @Test
     void lastRunningNodeOfARoleIsNotRemoved(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + Ports.findFree()

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServingChangesTest {
     private Installation almanac;
@@ -43,9 +45,14 @@ class ServingChangesTest {
         LocalCluster.open(cluster.config().folder()).killAll();
     }
 
-    @Test
-    void newSettingRestartsNoNodeWhileATableHasOneCopy() throws Exception {
-        map.set(Placement.FAMILY, "acme/t", Placement.of(1).heldBy(holders()));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newSettingRestartsNoNodeWhileATableHasOneCopy(boolean isByADrain) throws Exception {
+        if (isByADrain) {
+            almanac.ok("cluster drain --dir data serve-2");
+        } else {
+            map.set(Placement.FAMILY, "acme/t", Placement.of(1).heldBy(holders()));
+        }
         Installation.await("one copy is left", () -> holders().size() == 1);
         ClusterConfig config = ClusterFiles.read(cluster.config().folder().resolve(ClusterConfig.FILE));
         Map<String, String> settings = new HashMap<>(config.settings());

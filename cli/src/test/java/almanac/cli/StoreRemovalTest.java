@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import static almanac.cli.Installation.signal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -165,13 +166,6 @@ class StoreRemovalTest {
         cluster().kill("store-2");
         Folders.delete(cluster().config().folderOf(cluster().config().node("store-2")));
         cluster().launch("store-2");
-    }
-
-    private static void signal(String signal, ProcessHandle process) throws IOException, InterruptedException {
-        assertThat(new ProcessBuilder("kill", signal, Long.toString(process.pid()))
-                        .start()
-                        .waitFor())
-                .isZero();
     }
 
     private void assertTablesAreWhole() throws Exception {

@@ -82,7 +82,7 @@ public final class Membership implements AutoCloseable {
     public void drain(String id) throws IOException, InterruptedException {
         NodeConfig node = cluster.node(id);
         watch.doWithout(node);
-        Set<String> draining = map.read().of(Draining.FAMILY).keySet();
+        Set<String> draining = draining();
         // A node that is down does no work that would end with it.
         boolean needsRunningHeir = !force && Ports.isListening(node);
         for (Role role : node.roles()) {
@@ -319,8 +319,10 @@ public final class Membership implements AutoCloseable {
     }
 
     private @Nullable String whyNotWhole(NodeConfig changed, List<NodeConfig> lost) {
-        NodeConfig witness =
-                cluster.nodes().stream().filter(Ports::isListening).findFirst().orElse(changed);
+        NodeConfig witness = cluster.nodes().stream()
+                .filter(node -> !node.equals(changed) && Ports.isListening(node))
+                .findFirst()
+                .orElse(changed);
         Watch.Status status = watch.seenBy(witness);
         // A store node that has restarted stays unready for as long as a lost peer is listed.
         boolean lostStore = changed.has(Role.STORE) && cluster.nodes().contains(changed) && !status.says(changed, "up");
@@ -344,7 +346,11 @@ public final class Membership implements AutoCloseable {
     }
 
     private Rollout rollout(ClusterConfig goal, List<NodeConfig> lost, Watch eyes) {
-        return new Rollout(goal, lost, machines, eyes, this::placements, log, force);
+        return new Rollout(goal, lost, machines, eyes, this::placements, this::draining, log, force);
+    }
+
+    private Set<String> draining() {
+        return map.read().of(Draining.FAMILY).keySet();
     }
 
     /** Of the tables that exist or are being made. */

@@ -35,6 +35,7 @@ final class Rollout {
     private final Machines machines;
     private final Watch watch;
     private final Supplier<Map<String, Placement>> placements;
+    private final Supplier<Set<String>> draining;
     private final Consumer<String> log;
     private final boolean force;
     private final List<NodeConfig> nodes;
@@ -49,6 +50,7 @@ final class Rollout {
             Machines machines,
             Watch watch,
             Supplier<Map<String, Placement>> placements,
+            Supplier<Set<String>> draining,
             Consumer<String> log,
             boolean force) {
         this.nodes =
@@ -57,6 +59,7 @@ final class Rollout {
         this.machines = machines;
         this.watch = watch;
         this.placements = placements;
+        this.draining = draining;
         this.log = log;
         this.force = force;
     }
@@ -109,7 +112,7 @@ final class Rollout {
 
     /** Refuses a restart during which some table would have no copy. */
     void requireLookupsSurvive() {
-        refuse(placement -> placement.holders().size() < 2);
+        refuse(placement -> placement.holders().size() < 2 || count(Role.SERVE) < 2);
     }
 
     /** Such a node never becomes safe to stop. Call it once the nodes are ready, since it reads the map. */
@@ -119,7 +122,12 @@ final class Rollout {
                 .map(NodeConfig::id)
                 .collect(Collectors.toSet());
         if (!awaited.isEmpty()) {
-            refuse(placement -> placement.copies() == 1
+            Set<String> drained = draining.get();
+            List<String> takers = nodes.stream()
+                    .filter(node -> node.has(Role.SERVE) && !drained.contains(node.id()))
+                    .map(NodeConfig::id)
+                    .toList();
+            refuse(placement -> (placement.copies() == 1 || placement.holders().containsAll(takers))
                     && placement.holders().size() == 1
                     && awaited.containsAll(placement.holders()));
         }
