@@ -1,5 +1,6 @@
 package almanac.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -10,8 +11,11 @@ import almanac.cli.cluster.Membership;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,10 +58,7 @@ class ServingChangesTest {
             map.set(Placement.FAMILY, "acme/t", Placement.of(1).heldBy(holders()));
         }
         Installation.await("one copy is left", () -> holders().size() == 1);
-        ClusterConfig config = ClusterFiles.read(cluster.config().folder().resolve(ClusterConfig.FILE));
-        Map<String, String> settings = new HashMap<>(config.settings());
-        settings.put("history_uploads", "4");
-        new ClusterConfig(config.folder(), config.nodes(), settings).write();
+        changeASetting();
         ProcessHandle first = cluster.process("node-1").orElseThrow();
 
         assertThat(almanac.run("cluster restart --changed --dir data").err()).contains("acme/t has only one copy");
@@ -92,6 +93,37 @@ class ServingChangesTest {
         assertThat(LocalCluster.open(old).config().nodes())
                 .isEqualTo(cluster.config().nodes());
         assertThat(map.read().of(Draining.FAMILY)).isEmpty();
+    }
+
+    @Test
+    void removalKeepsAChangeOfTheFileThatCameDuringItsDrain() throws Exception {
+        almanac.ok("cluster add build --dir data");
+        ClusterConfig config = LocalCluster.open(cluster.config().folder()).config();
+        NodeConfig builder = config.node("build-1");
+        Installation.Running removal;
+        try (Socket upload = new Socket(builder.host(), builder.url().getPort())) {
+            upload.getOutputStream()
+                    .write(("POST /v1/tenants/acme/tables/u/replace HTTP/1.1\r\nHost: almanac\r\nAuthorization: Bearer "
+                                    + config.adminToken() + "\r\nContent-Length: 100000000\r\n\r\nk,v\n")
+                            .getBytes(UTF_8));
+            Installation.await(
+                    "the upload runs",
+                    () -> almanac.run("status --json --dir data").json().findValues("running_uploads").stream()
+                            .anyMatch(count -> count.asInt() > 0));
+            removal = almanac.start("cluster remove --dir data build-1");
+            Installation.await("it drains", () -> map.read().of(Draining.FAMILY).containsKey("build-1"));
+            changeASetting();
+        }
+
+        assertThat(removal.finish().err()).contains("cluster.json has changed meanwhile");
+        assertThat(LocalCluster.open(config.folder()).config().settings()).containsEntry("history_uploads", "4");
+    }
+
+    private void changeASetting() throws IOException {
+        ClusterConfig config = ClusterFiles.read(cluster.config().folder().resolve(ClusterConfig.FILE));
+        Map<String, String> settings = new HashMap<>(config.settings());
+        settings.put("history_uploads", "4");
+        new ClusterConfig(config.folder(), config.nodes(), settings).write();
     }
 
     private List<String> holders() {

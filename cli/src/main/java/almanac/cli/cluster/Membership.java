@@ -180,6 +180,12 @@ public final class Membership implements AutoCloseable {
         watch.doWithout(node);
         Rollout rollout = check(next, node);
         drain(id);
+        // A drain can take hours.
+        if (!ClusterFiles.read(cluster.folder().resolve(ClusterConfig.FILE)).equals(cluster)) {
+            throw new ClusterException(
+                    "cluster.json has changed meanwhile, so " + id + " is only drained. Run this command again");
+        }
+        requireFileOfTheNodes(node);
         if (node.has(Role.POINTER)) {
             map.set(RETIRED, id, new Draining(System.currentTimeMillis()));
         }
