@@ -90,6 +90,18 @@ class QuotasTest extends ApiContract {
     }
 
     @Test
+    void quotaDoesNotKeepAFileFromItsRefusal() {
+        admin.patch(tenant, "{'tables':1}").ok();
+        replace("", PRICES).ok();
+        String fixBase = table + "2/replace?same_as=" + "0".repeat(64);
+        Http keyed = http.with("Idempotency-Key", "misspelt");
+
+        keyed.post(fixBase + "&create=false", "").fails(412, "file_unknown");
+        keyed.post(table + "2/replace?create=false", PRICES).fails(404, "table_not_found");
+        http.post(fixBase, "").fails(507, "storage_full");
+    }
+
+    @Test
     void pastTheQuotaOfTablesOnlyNewOnesAreRefused() {
         String shape = "{'key':'sku','columns':['sku','name','price']}";
         admin.patch(tenant, "{'tables':1}").ok();

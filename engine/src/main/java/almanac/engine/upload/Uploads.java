@@ -104,7 +104,9 @@ public final class Uploads {
         Upload draft = draft(table, caller, options, encoding);
         Outcome.Ended end = attempt(draft, () -> null, workflow -> {
             if (digest.equals(NO_FILE)) {
-                log.checkRoom(table);
+                if (mayOpen(workflow.upload())) {
+                    log.checkRoom(table);
+                }
                 throw LastFiles.unknown();
             }
             workflow.setDigest(digest);
@@ -123,6 +125,19 @@ public final class Uploads {
                     : LastFiles.unknown();
         }
         return end.orThrow();
+    }
+
+    /** If not, its file is to get that refusal, and a lack of room must not keep the file away. */
+    private boolean mayOpen(Upload upload) {
+        try {
+            upload.checkOpening(node.table(upload.table()), history);
+            return true;
+        } catch (AlmanacException e) {
+            if (!e.code().isRefusal()) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Commits the rows and columns of an earlier version as a new one. */
