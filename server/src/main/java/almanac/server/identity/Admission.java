@@ -105,7 +105,7 @@ public final class Admission {
         enrolled = own != null && own.equals(node.catalog().get(FolderTag.FAMILY, self));
         refusal = enrolled ? null : refusal;
         if (enrolled) {
-            settle(point, node.catalog(), service.isReady());
+            settle(point, node.catalog(), service.hasCaughtUp());
         } else {
             enrol(point, node, service);
         }
@@ -200,10 +200,10 @@ public final class Admission {
         }
     }
 
-    /** Being ready isn't enough, since a node also gets so by copying from empty peers. */
-    private void settle(Point point, Catalog catalog, boolean ready) {
+    /** Catching up isn't enough, since a node also does so by copying from empty peers. */
+    private void settle(Point point, Catalog catalog, boolean caughtUp) {
         Standing now = standing;
-        if (now == Standing.SETTLED || (now == Standing.HEALING && !ready)) {
+        if (now == Standing.SETTLED || (now == Standing.HEALING && !caughtUp)) {
             return;
         }
         Roll roll = callRoll(point, catalog);

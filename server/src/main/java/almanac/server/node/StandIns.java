@@ -30,6 +30,7 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
         Set<String> ready = ready();
         return those(report -> backlog(report) > 0
                 || Boolean.FALSE.equals(detail(report, "store", "has_room"))
+                || isInDoubt(report)
                 || isCutOff(report, ready));
     }
 
@@ -78,7 +79,7 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
             case STORE ->
                 standIns.size() == peers.size() - 1
                         && standIns.size() >= 2
-                        && standIns.stream().noneMatch(report -> isCutOff(report, others));
+                        && standIns.stream().noneMatch(report -> isInDoubt(report) || isCutOff(report, others));
             case COMMIT, BUILD -> !standIns.isEmpty();
             case SERVE -> exposure != null && !exposure.lastHolders().contains(node.id());
         };
@@ -89,6 +90,12 @@ record StandIns(ClusterConfig cluster, Map<String, Report> reports) {
                 .filter(entry -> test.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    /** Such a store node is ready, but its "not found" and its listings count for nothing. */
+    private static boolean isInDoubt(Report report) {
+        return Boolean.TRUE.equals(detail(report, "store", "hides_records"))
+                || (detail(report, "store", "unsure_of") instanceof List<?> peers && !peers.isEmpty());
     }
 
     private static boolean isCutOff(Report report, Collection<String> fromAnyOf) {

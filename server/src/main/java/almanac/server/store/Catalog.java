@@ -90,7 +90,7 @@ final class Catalog {
      * What arrived after a cursor, and long enough ago. A cursor from another run starts again from the beginning. It
      * takes the lock, or an object that was being rewritten could slip from before the end to after it.
      */
-    synchronized Wire.Arrivals arrivals(Wire.Cursor cursor, long minAgeMillis) {
+    synchronized Wire.Arrivals arrivals(Wire.Cursor cursor, long minAgeMillis, boolean partial) {
         long last = lastArrival;
         long reached = cursor.run() == run ? cursor.arrival() : 0;
         long now = System.nanoTime();
@@ -100,12 +100,12 @@ final class Catalog {
                 .values();
         for (Entry entry : entries) {
             if (seals.size() == Wire.MAX_PAGE || now - entry.arrivedAtNanos < minAgeMillis * 1_000_000) {
-                return new Wire.Arrivals(seals, new Wire.Cursor(run, reached), last);
+                return new Wire.Arrivals(seals, new Wire.Cursor(run, reached), last, partial);
             }
             seals.add(entry.stored.seal());
             reached = entry.arrival;
         }
-        return new Wire.Arrivals(seals, new Wire.Cursor(run, last), last);
+        return new Wire.Arrivals(seals, new Wire.Cursor(run, last), last, partial);
     }
 
     int objects() {

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The records in sectors of logs that the disk didn't give at the start. Their names are unknown, so this node can call no object
- * absent until the errors have passed, or have outlasted the rounds of doubt that {@link LocalReads} gives to any other.
+ * The records in sectors of logs that the disk didn't give at the start. Their names are unknown, so neither this node nor a peer that
+ * reconciles with it can call an object absent until the errors have passed, or have outlasted the rounds of doubt that {@link LocalReads} gives to any other.
  */
 final class HiddenRecords {
     private final Consumer<Stored.InLog> publish;

@@ -164,7 +164,9 @@ final class LaneServer implements AutoCloseable {
             }
             case Wire.ARRIVALS -> {
                 Wire.Since since = Wire.SINCE.decode(body);
-                yield Wire.PAGE.encode(catalog.arrivals(since.cursor(), since.minAgeMillis()));
+                // Read first: records that are found enter the catalog before the doubt ends.
+                boolean partial = node.objects.hidden().areInDoubt();
+                yield Wire.PAGE.encode(catalog.arrivals(since.cursor(), since.minAgeMillis(), partial));
             }
             case Wire.LAG -> {
                 Wire.RepairLag lag = node.lag.get();

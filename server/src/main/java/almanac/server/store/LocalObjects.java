@@ -40,6 +40,7 @@ final class LocalObjects implements AutoCloseable {
     private final Map<String, Integer> arriving = new ConcurrentHashMap<>();
     private final AtomicLong logNumbers = new AtomicLong();
     private final Path logFolder;
+    private final LogFile.Reopening oldLogs;
     private final FileChannel lock;
     private final DiskSpace space;
     private final BulkSyncs bulkSyncs;
@@ -48,7 +49,8 @@ final class LocalObjects implements AutoCloseable {
     private final SmallObjectLog promptLog;
     private final SmallObjectLog bulkLog;
 
-    LocalObjects(Path folder, StoreSettings settings, HeapShares heap) throws IOException {
+    LocalObjects(Path folder, StoreSettings settings, HeapShares heap, LogFile.Reopening oldLogs) throws IOException {
+        this.oldLogs = oldLogs;
         recent = new RecentObjects(heap.heapBytes());
         for (Path path : Disk.durableFiles(folder)) {
             // Records of a newer format would look like damage, and their logs would be deleted.
@@ -82,7 +84,7 @@ final class LocalObjects implements AutoCloseable {
         try {
             for (Path path : Disk.durableFiles(logFolder)) {
                 if (LogFile.isLog(path)) {
-                    LogFile file = LogFile.open(path);
+                    LogFile file = LogFile.open(path, oldLogs);
                     logFiles.add(file);
                     logNumbers.set(file.number());
                     found.addAll(file.recover());

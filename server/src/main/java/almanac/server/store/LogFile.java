@@ -59,6 +59,8 @@ final class LogFile {
         FileChannel open(Path file) throws IOException;
     }
 
+    static final Reopening FROM_DISK = file -> FileChannel.open(file, READ, WRITE);
+
     private final Path path;
     private final FileChannel channel;
     private final long number;
@@ -92,8 +94,8 @@ final class LogFile {
     }
 
     /** A file from an earlier run. Nothing more is appended to it. */
-    static LogFile open(Path path) throws IOException {
-        LogFile file = new LogFile(path, FileChannel.open(path, READ, WRITE));
+    static LogFile open(Path path, Reopening reopening) throws IOException {
+        LogFile file = new LogFile(path, reopening.open(path));
         try {
             file.channel.force(false);
             file.size = Math.toIntExact(file.channel.size());

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pass that finds no room notes what it missed, and is made again. Meanwhile the node is unready, but can tell of every
  * other name that the peer lacked it too. Without that, full nodes could give no listing, and nothing would free their room.
+ *
+ * <p>A pass over a peer with {@link HiddenRecords} in doubt makes the node ready, but proves no absence. The reconciliation goes on
+ * until the doubt has ended. A node that had reconciled before the doubt began has lost nothing since, so its word stands.
  */
 final class PeerFollower {
     /** A pass from the start picks up what was passed over: corrupt at the peer then, or just deleted here. */
@@ -32,8 +35,9 @@ final class PeerFollower {
      *
      * @param round the value of {@link #wanted} that it was for
      * @param missed what it had no room for, by name. It doesn't change any more
+     * @param partial whether the peer may hide objects that this node once saved and has lost
      */
-    private record Comparison(int round, NavigableMap<String, Seal> missed) {}
+    private record Comparison(int round, NavigableMap<String, Seal> missed, boolean partial) {}
 
     private final Replica peer;
     private final Line line;
@@ -54,7 +58,7 @@ final class PeerFollower {
     /** How often the reconciliation has been asked for. */
     private final AtomicInteger wanted = new AtomicInteger(1);
 
-    private volatile Comparison compared = new Comparison(0, Collections.emptyNavigableMap());
+    private volatile Comparison compared = new Comparison(0, Collections.emptyNavigableMap(), false);
     private volatile List<Seal> lacking = List.of();
     /** When the first call for a page since the last answer began. */
     private volatile @Nullable Long askedNanos;
@@ -71,7 +75,9 @@ final class PeerFollower {
     /** Blocks until this node has all that the peer shows, or must wait for something. */
     void catchUp() throws IOException {
         if (begun != wanted.get()
-                || (isReconciled() && unfinished == null && System.nanoTime() - passStartNanos > FULL_PASS_NANOS)) {
+                || (isFullyReconciled()
+                        && unfinished == null
+                        && System.nanoTime() - passStartNanos > FULL_PASS_NANOS)) {
             begun = wanted.get();
             beginPass();
         }
@@ -90,11 +96,12 @@ final class PeerFollower {
             unfinished = null;
             lacking = List.of();
             cursor = page.reached();
-            if (cursor.arrival() == page.lastArrival() || page.seals().size() < Wire.MAX_PAGE) {
+            if (!page.partial()
+                    && (cursor.arrival() == page.lastArrival() || page.seals().size() < Wire.MAX_PAGE)) {
                 levelAsOfNanos = pageAsOfNanos;
             }
             if (cursor.arrival() == page.lastArrival()) {
-                endPass();
+                endPass(page.partial() && !isFullyReconciled());
             }
         } while (page.seals().size() == Wire.MAX_PAGE);
     }
@@ -108,7 +115,7 @@ final class PeerFollower {
 
     /** Returns false if the page needs another look. */
     private boolean copyLacking() throws IOException {
-        if (isReconciled()) {
+        if (isFullyReconciled()) {
             return copies.copy(peer, lacking, Purpose.BULK_PUT);
         }
         try {
@@ -122,19 +129,19 @@ final class PeerFollower {
         }
     }
 
-    private void endPass() {
+    private void endPass(boolean partial) {
         if (missedSoFar.isEmpty()) {
-            compared = new Comparison(begun, Collections.emptyNavigableMap());
+            compared = new Comparison(begun, Collections.emptyNavigableMap(), partial);
             return;
         }
-        compared = new Comparison(begun, missedSoFar);
+        compared = new Comparison(begun, missedSoFar, partial);
         beginPass();
         throw DiskSpace.full();
     }
 
     private Wire.Arrivals nextPage() {
         askedNanos = Objects.requireNonNullElseGet(askedNanos, System::nanoTime);
-        Wire.Since since = new Wire.Since(cursor, isReconciled() ? settleMillis : 0);
+        Wire.Since since = new Wire.Since(cursor, isFullyReconciled() ? settleMillis : 0);
         pageAsOfNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(since.minAgeMillis());
         return Wire.PAGE.decode(
                 line.post(peer.node(), Wire.ARRIVALS, Wire.SINCE.encode(since), Patience.with(Lane.BULK, peer))
@@ -151,6 +158,21 @@ final class PeerFollower {
         return compared.round == wanted.get();
     }
 
+    /** The same, and the peer could name all that it held. */
+    boolean hasFullyCompared() {
+        Comparison last = compared;
+        return last.round == wanted.get() && !last.partial;
+    }
+
+    boolean isFullyReconciled() {
+        Comparison last = compared;
+        return last.round == wanted.get() && !last.partial && last.missed.isEmpty();
+    }
+
+    boolean awaitsHiddenRecords() {
+        return compared.partial;
+    }
+
     /** The peer's objects that this node had no room for and still lacks, in order, from a name on. Any thread. */
     Stream<Seal> missed(String from, Predicate<String> isInRange) {
         return compared.missed.tailMap(from, true).values().stream()
@@ -165,7 +187,9 @@ final class PeerFollower {
 
     /** This node has its share of all that the peer held so long ago. */
     long lagMillis() {
-        return isReconciled() ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1 : Long.MAX_VALUE;
+        return isFullyReconciled()
+                ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - levelAsOfNanos) + 1
+                : Long.MAX_VALUE;
     }
 
     /** Whether this node can't tell what it lacks of the peer's objects. */

@@ -62,7 +62,12 @@ public final class StoreService implements AutoCloseable {
     private volatile @Nullable String recoveryError;
 
     private StoreService(
-            ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles, BooleanSupplier inDoubt)
+            ClusterConfig cluster,
+            NodeConfig node,
+            PeerNetwork network,
+            Troubles troubles,
+            BooleanSupplier inDoubt,
+            LogFile.Reopening logs)
             throws IOException {
         this.troubles = troubles;
         this.inDoubt = inDoubt;
@@ -75,7 +80,7 @@ public final class StoreService implements AutoCloseable {
                 placement.nodes().stream().filter(each -> !each.equals(self)).toList();
         settings = StoreSettings.of(cluster);
         folder = cluster.folderOf(node).resolve("store");
-        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()));
+        objects = new LocalObjects(folder, settings, HeapShares.ofThisProcess(node.roles()), logs);
         reads = new LocalReads(objects.catalog());
         repairLoops = PeerNetwork.eventLoops(1);
         probes = new Line(repairLoops, Lane.PROMPT, network);
@@ -92,7 +97,7 @@ public final class StoreService implements AutoCloseable {
                 pull -> copies.pull(placement.node(pull.source()), pull.name()),
                 () -> recovered,
                 inDoubt,
-                () -> hasCompared() && !objects.hidden().areInDoubt(),
+                this::vouches,
                 new Missed(this::allFollowers),
                 () -> new Wire.RepairLag(placement.ids(), repairLagMillis()));
         prompt = new LaneServer(Lane.PROMPT, served, network);
@@ -107,9 +112,19 @@ public final class StoreService implements AutoCloseable {
      */
     public static StoreService start(
             ClusterConfig cluster, NodeConfig node, PeerNetwork network, Troubles troubles, BooleanSupplier inDoubt) {
+        return start(cluster, node, network, troubles, inDoubt, LogFile.FROM_DISK);
+    }
+
+    static StoreService start(
+            ClusterConfig cluster,
+            NodeConfig node,
+            PeerNetwork network,
+            Troubles troubles,
+            BooleanSupplier inDoubt,
+            LogFile.Reopening logs) {
         StoreService service;
         try {
-            service = new StoreService(cluster, node, network, troubles, inDoubt);
+            service = new StoreService(cluster, node, network, troubles, inDoubt, logs);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -140,6 +155,11 @@ public final class StoreService implements AutoCloseable {
         return recovered && !inDoubt.getAsBoolean() && allFollowers().allMatch(PeerFollower::hasCompared);
     }
 
+    /** Whether it is ready, and read errors hide nothing that it may have yet to copy. */
+    public boolean hasCaughtUp() {
+        return isReady() && allFollowers().allMatch(PeerFollower::isFullyReconciled);
+    }
+
     /** The node is ready again only once it has copied what it lacks, as after a start. */
     public void reconcileAnew() {
         allFollowers().forEach(PeerFollower::startOver);
@@ -163,6 +183,8 @@ public final class StoreService implements AutoCloseable {
         status.put("corrupt_objects_found", reads.corruptFound());
         status.put("waiting_for", peers(each -> !each.isReconciled()));
         status.put("cut_off_from", peers(PeerFollower::isCutOff));
+        status.put("hides_records", objects.hidden().areInDoubt());
+        status.put("unsure_of", peers(PeerFollower::awaitsHiddenRecords));
         String error = recoveryError;
         if (error != null) {
             status.put("error", error);
@@ -193,6 +215,12 @@ public final class StoreService implements AutoCloseable {
         return objects.catalog();
     }
 
+    private boolean vouches() {
+        return hasCompared()
+                && !objects.hidden().areInDoubt()
+                && allFollowers().allMatch(PeerFollower::hasFullyCompared);
+    }
+
     private Stream<PeerFollower> allFollowers() {
         return Stream.concat(followers.stream(), leavers.followers());
     }
@@ -201,7 +229,7 @@ public final class StoreService implements AutoCloseable {
         return allFollowers().filter(test).map(PeerFollower::peerId).toList();
     }
 
-    private long repairLagMillis() {
+    long repairLagMillis() {
         return allFollowers().mapToLong(PeerFollower::lagMillis).max().orElse(0);
     }
 

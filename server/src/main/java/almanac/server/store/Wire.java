@@ -79,7 +79,8 @@ final class Wire {
 
     record Since(Cursor cursor, long minAgeMillis) {}
 
-    record Arrivals(List<Seal> seals, Cursor reached, long lastArrival) {}
+    /** @param partial whether the node may hold more than it can name: see {@link HiddenRecords} */
+    record Arrivals(List<Seal> seals, Cursor reached, long lastArrival, boolean partial) {}
 
     record Codec<T>(BiConsumer<Buffer, T> writer, Function<ByteBuffer, T> reader) {
         Buffer encode(T value) {
@@ -161,9 +162,9 @@ final class Wire {
     static final Codec<Arrivals> PAGE = new Codec<>(
             (out, page) -> {
                 SEALS.writer.accept(out, page.seals);
-                cursor(out, page.reached).appendLong(page.lastArrival);
+                flag(cursor(out, page.reached).appendLong(page.lastArrival), page.partial);
             },
-            in -> new Arrivals(SEALS.reader.apply(in), cursor(in), in.getLong()));
+            in -> new Arrivals(SEALS.reader.apply(in), cursor(in), in.getLong(), in.get() != 0));
 
     private Wire() {}
 

@@ -68,8 +68,27 @@ class StandInsTest {
         assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).isEmpty();
     }
 
+    @Test
+    void storeThatHidesRecordsStandsInForNoOther() {
+        Map<String, Report> reports = Map.of("a", SOUND, "b", SOUND, "c", store("hides_records", true));
+        assertThat(safe(Role.STORE, reports)).containsExactly("c");
+        assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).containsExactly("c");
+    }
+
+    @Test
+    void noStoreIsSafeToStopWhileHiddenRecordsMayBeTheOnlyReplicas() {
+        Report unsure = store("unsure_of", List.of("c"));
+        Map<String, Report> reports = Map.of("a", SOUND, "b", unsure, "c", store("hides_records", true));
+        assertThat(safe(Role.STORE, reports)).isEmpty();
+        assertThat(new StandIns(cluster(Role.STORE), reports).weakStores()).containsExactlyInAnyOrder("b", "c");
+    }
+
     private static Report cutOffFrom(String... peers) {
-        return new Report(true, false, 0, 1, List.of(), Map.of("store", Map.of("cut_off_from", List.of(peers))));
+        return store("cut_off_from", List.of(peers));
+    }
+
+    private static Report store(String field, Object value) {
+        return new Report(true, false, 0, 1, List.of(), Map.of("store", Map.of(field, value)));
     }
 
     private static List<String> safe(Role role, Map<String, Report> reports) {

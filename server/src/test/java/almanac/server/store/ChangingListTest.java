@@ -77,6 +77,7 @@ class ChangingListTest {
             StoreCluster.await(
                     "the leaver is reported",
                     () -> cluster.node(0).status().get("cut_off_from").equals(List.of(leaver.id())));
+            assertThat(cluster.node(0).isReady()).isFalse();
             cluster.node(0).heedLeavers(List.of());
             assertThat(cluster.node(0).isReady()).isTrue();
         }

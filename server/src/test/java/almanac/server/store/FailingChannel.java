@@ -15,7 +15,7 @@ final class FailingChannel extends FileChannel {
     boolean failsNextWrite;
     boolean failsNextRead;
     /** The sector that starts here fails every read, and every write of only part of it. */
-    long badSector = -4096;
+    volatile long badSector = -4096;
 
     FailingChannel(FileChannel file) {
         this.file = file;

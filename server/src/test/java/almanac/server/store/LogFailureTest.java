@@ -201,7 +201,7 @@ class LogFailureTest {
     }
 
     private List<String> afterARestart() throws IOException {
-        LogFile again = LogFile.open(path);
+        LogFile again = LogFile.open(path, LogFile.FROM_DISK);
         try (FileChannel _ = again.channel()) {
             return again.scan().stream().map(record -> record.seal().name()).toList();
         }

@@ -175,7 +175,8 @@ class LogRecoveryTest {
         LocalObjects objects = new LocalObjects(
                 folder,
                 StoreSettings.of(new ClusterConfig(folder, List.of(), Map.of())),
-                HeapShares.ofThisProcess(List.of(Role.STORE)));
+                HeapShares.ofThisProcess(List.of(Role.STORE)),
+                LogFile.FROM_DISK);
         objects.recover();
         return objects;
     }

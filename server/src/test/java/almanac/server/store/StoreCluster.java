@@ -95,7 +95,11 @@ public final class StoreCluster implements AutoCloseable {
     }
 
     void start(int node) {
-        running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles, () -> false));
+        start(node, LogFile.FROM_DISK);
+    }
+
+    void start(int node, LogFile.Reopening logs) {
+        running.put(node, StoreService.start(config, nodes.get(node), NETWORK, troubles, () -> false, logs));
     }
 
     /** Starts a node that knows of no other. */

@@ -1,0 +1,127 @@
+package almanac.server.store;
+
+import static almanac.engine.port.ObjectStore.Lane.PROMPT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import almanac.engine.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** What the peers make of node 2, which starts while its disk doesn't give the first sector of its log. */
+class HiddenRecordsTest extends StoreScenario {
+    private final List<FailingChannel> logs = new CopyOnWriteArrayList<>();
+
+    @Test
+    void peersAreReadyButVouchForNothingUntilTheyHaveTheHiddenReplica() throws IOException {
+        hideTheOnlyReplica();
+
+        assertFails(cluster.client().get("hidden", 0, 1, PROMPT), ErrorCode.UNAVAILABLE);
+        assertFails(cluster.client().list("", "", 10), ErrorCode.UNAVAILABLE);
+        assertThat(cluster.node(1).hasCaughtUp()).isFalse();
+        assertThat(cluster.node(1).status()).containsEntry("unsure_of", List.of("store-2"));
+        assertThat(cluster.node(2).status()).containsEntry("hides_records", true);
+        put("meanwhile", 10, PROMPT);
+
+        logs.forEach(log -> log.badSector = -4096);
+        awaitCatchingUp();
+        assertThat(cluster.sealsAt(1, "hidden")).hasSize(1);
+        assertAllReadable();
+        assertMissing("never");
+    }
+
+    @Test
+    void peersVouchAgainOnceTheSectorCountsAsDamaged() throws IOException {
+        hideTheOnlyReplica();
+
+        Files.delete(anotherFile());
+
+        awaitCatchingUp();
+        assertMissing("never");
+    }
+
+    @Test
+    void peersThatCaughtUpBeforeTheDoubtStillVouchButTheirLagGrows() throws IOException {
+        start(3, Map.of());
+        fillALog();
+        cluster.awaitObjects(0, 2);
+        cluster.stop(2);
+        long stoppedNanos = System.nanoTime();
+        startWithABadSector();
+
+        assertAllReadable();
+        assertMissing("never");
+        // Once the second is copied, the page of the first is done with.
+        for (int objects = 3; objects <= 4; objects++) {
+            putOnlyAt(2, "later" + objects, new byte[1]);
+            cluster.awaitObjects(0, objects);
+        }
+        long sinceMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - stoppedNanos);
+        assertThat(cluster.node(0).repairLagMillis()).isGreaterThanOrEqualTo(sinceMillis);
+    }
+
+    @Test
+    void leaverThatHidesRecordsHoldsUpTheChange() throws IOException {
+        hideTheOnlyReplica();
+        var leaver = cluster.config().nodes().getLast();
+        cluster.stop(0);
+        cluster.stop(1);
+        cluster.resize(2);
+        cluster.startAll();
+        cluster.node(0).heedLeavers(List.of(leaver));
+        cluster.node(1).heedLeavers(List.of(leaver));
+        cluster.startAll();
+
+        assertThat(cluster.client().repairLagMillis().join()).isEqualTo(Long.MAX_VALUE);
+
+        logs.forEach(log -> log.badSector = -4096);
+        StoreCluster.await(
+                "the nodes are level", () -> cluster.client().repairLagMillis().join() < Long.MAX_VALUE);
+        cluster.stop(2);
+        assertAllReadable();
+    }
+
+    private void hideTheOnlyReplica() throws IOException {
+        start(3, Map.of());
+        cluster.stop(0);
+        fillALog();
+        cluster.stopAll();
+        Files.move(cluster.folderOf(1), folder.resolve("lost"));
+        startWithABadSector();
+    }
+
+    private void fillALog() {
+        for (String name : List.of("hidden", "shown")) {
+            putOnlyAt(2, name, ObjectStoreContract.contentOf(name, 10_000));
+            saved.put(name, 10_000);
+        }
+        cluster.awaitObjects(1, 2);
+    }
+
+    /** No round of doubt counts while another file fails too, and a folder fails every read. */
+    private void startWithABadSector() throws IOException {
+        Files.createDirectory(anotherFile());
+        cluster.start(2, file -> {
+            FailingChannel log = new FailingChannel(LogFile.FROM_DISK.open(file));
+            log.badSector = 0;
+            logs.add(log);
+            return log;
+        });
+        cluster.startAll();
+    }
+
+    private Path anotherFile() {
+        return cluster.folderOf(2).resolve(Disk.IDENTITY_FILE);
+    }
+
+    private void awaitCatchingUp() {
+        StoreCluster.await(
+                "the peers have caught up",
+                () -> cluster.node(0).hasCaughtUp() && cluster.node(1).hasCaughtUp());
+    }
+}
