@@ -67,7 +67,7 @@ class SplitterTest {
     @Test
     void aFileWithNoRowsIsOnePart() throws IOException {
         try (Splitter splitter = splitter("sku,price".getBytes(UTF_8), false)) {
-            assertThat(text(splitter.next())).isEqualTo("sep=,\nsku,price\n\n");
+            assertThat(text(splitter.next())).isEqualTo("sEp=,\nsku,price\n\n");
             assertThat(splitter.next()).isNull();
         }
     }

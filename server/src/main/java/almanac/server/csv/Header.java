@@ -46,6 +46,6 @@ public record Header(
 
     /** The top of a file that holds some of these rows, as {@link RecordCutter} gives them. Its header is on line 2. */
     public String topOfPart() {
-        return "sep=" + (char) separator + "\n" + reportLines.top();
+        return reportLines.top(separator);
     }
 }

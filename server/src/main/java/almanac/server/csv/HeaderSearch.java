@@ -99,10 +99,11 @@ public final class HeaderSearch {
                 PROLOGUE.matcher(file.text().first(OtherFormats.START_BYTES).latin1());
         hasHint = false;
         if (prologue.lookingAt() && prologue.end() < OtherFormats.START_BYTES) {
-            hasHint = prologue.group(1) != null;
+            String hinted = prologue.group(1);
+            hasHint = hinted != null && !prologue.group().startsWith(ReportLines.ADDED_HINT);
             skipped = Math.max(skipped, prologue.group().lines().count());
-            if (hasHint && dialect.delimiter() == null) {
-                possible = prologue.group(1);
+            if (hinted != null && dialect.delimiter() == null) {
+                possible = hinted;
             }
         }
         separatorKnown = possible.length() == 1;

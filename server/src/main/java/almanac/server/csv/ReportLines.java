@@ -24,6 +24,12 @@ final class ReportLines {
     /** What Excel takes above a header. Its group is the separator. */
     static final String HINT_LINE = "(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*";
 
+    /**
+     * How that line starts in a part of a file that had none. Any release takes the separator from it, but it is no sign
+     * that a later one tops a shard.
+     */
+    static final String ADDED_HINT = "sEp=";
+
     private static final Pattern FOOTER = Pattern.compile("\\s*(\\(\\d+ (rows?|row\\(s\\))( affected)?\\)"
             + "|(\\d+|no) rows? (selected\\.?|in set \\(.*\\))|Completion time: \\d{4}-[^\\s\"]+|" + TYPE_LINE
             + ")\\s*");
@@ -125,9 +131,10 @@ final class ReportLines {
         return line.length() <= LONGEST_FOOTER && FOOTER.matcher(line.latin1()).matches();
     }
 
-    /** The header and its underline, or else a blank line, so that the next row is not taken for one. */
-    String top() {
-        return new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
+    /** A {@code sep=} line, the header and its underline, or else a blank line, so that the next row is not taken for one. */
+    String top(byte separator) {
+        String hint = (hasHint ? "sep=" : ADDED_HINT) + (char) separator + "\n";
+        return hint + new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
     }
 
     /** Whether they are left out, rather than refused or kept. */

@@ -16,6 +16,8 @@ import almanac.format.Cells;
 import almanac.format.Schema;
 import almanac.reference.KnownBug;
 import almanac.server.csv.CsvExport;
+import almanac.server.csv.HeaderSearch;
+import almanac.server.csv.Slice;
 import almanac.server.http.CsvRequest;
 import almanac.server.parse.Uploads.Table;
 import java.util.ArrayList;
@@ -320,6 +322,21 @@ class CsvLayoutsTest {
         assertReads("sep=;\nk;v\nsep=;x\n", "", "k¦v/sep=¦x");
         assertReads("sep=;\nk;v\nsep=;\n", "report_lines=keep", "k¦v/sep=¦");
         assertReads("sep=;\nk;v\n\"sep=\";\n", "", "k¦v/sep=¦");
+    }
+
+    @Test
+    void aPartHasTheRowsOfTheFileThatItWasCutFrom() {
+        String file = "k;v\na;1\nsep=;\n";
+        assertReads(asPart(file), "report_lines=skip", "k¦v/a¦1/sep=¦");
+        assertReads(asPart(file), "", "k¦v/a¦1/sep=¦");
+        assertReads(asPart("sep=;\n" + file), "report_lines=skip", "k¦v/a¦1");
+    }
+
+    private static String asPart(String file) {
+        HeaderSearch search = new HeaderSearch(CsvRequest.dialect(Map.of(), Encoding.Compression.NONE), 1);
+        String top = search.add(Slice.of(file.getBytes(UTF_8)), true).topOfPart();
+        Slice rows = search.rest();
+        return top + new String(rows.array(), rows.from(), rows.length(), UTF_8);
     }
 
     @Test
