@@ -25,6 +25,7 @@ import almanac.cli.upload.UploadsCommands;
 import almanac.client.OutcomeUnknownException;
 import almanac.server.net.Addresses;
 import almanac.server.net.Versions;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -100,6 +101,7 @@ public final class Main implements Runnable {
         CommandLine commands = new CommandLine(new Main())
                 // A key or a value may start with @.
                 .setExpandAtFiles(false)
+                .registerConverter(Path.class, Arguments::path)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((thrown, _) -> report(usageFailure(thrown), json))
                 .setExecutionExceptionHandler((thrown, command, _) -> report(explain(thrown, command), json))
@@ -131,10 +133,12 @@ public final class Main implements Runnable {
     }
 
     private static Failure explain(Exception thrown, CommandLine command) throws Exception {
-        return thrown instanceof OutcomeUnknownException unknown
-                        && command.getCommandSpec().findOption("--idempotency-key") == null
-                ? Failure.withoutKey(unknown)
-                : Failure.explain(thrown).orElseThrow(() -> thrown);
+        OptionSpec keyOption = command.getCommandSpec().findOption("--idempotency-key");
+        if (keyOption == null && thrown instanceof OutcomeUnknownException unknown) {
+            return Failure.withoutKey(unknown);
+        }
+        Failure failure = Failure.explain(thrown).orElseThrow(() -> thrown);
+        return keyOption != null && keyOption.getValue() instanceof String key ? failure.underGivenKey(key) : failure;
     }
 
     /** {@code System.out} hides a full disk or a closed pipe until it is asked. */

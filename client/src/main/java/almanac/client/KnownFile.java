@@ -8,6 +8,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -31,7 +32,8 @@ record KnownFile(String head, String digest) {
      */
     static Optional<UploadResult> replace(
             Transport transport, String tablePath, Iterator<Csv> parts, UploadOptions options) {
-        Optional<KnownFile> known = ask(transport, tablePath);
+        Call call = options.applyTo(Call.write("POST", tablePath + "/replace"));
+        Optional<KnownFile> known = ask(transport, tablePath, call);
         if (known.isEmpty()) {
             return Optional.empty();
         }
@@ -40,9 +42,7 @@ record KnownFile(String head, String digest) {
             if (!known.get().is(first.content(), parts)) {
                 return Optional.empty();
             }
-            Call call =
-                    options.applyTo(Call.write("POST", tablePath + "/replace")).option("same_as", known.get().digest);
-            call.header("Content-Type", first.type());
+            call.option("same_as", known.get().digest).header("Content-Type", first.type());
             return Optional.of(new UploadResult(transport.json(call.lengthy(), "version")));
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
@@ -54,7 +54,7 @@ record KnownFile(String head, String digest) {
         }
     }
 
-    private static Optional<KnownFile> ask(Transport transport, String tablePath) {
+    private static Optional<KnownFile> ask(Transport transport, String tablePath, Call write) {
         try {
             JsonTree reply = transport.json(Call.get(tablePath + "/last-file"), "known");
             return reply.path("known").asBoolean()
@@ -68,7 +68,8 @@ record KnownFile(String head, String digest) {
         } catch (UnavailableException failure) {
             // A proxy that turns this route down may still pass the upload on.
             if (!failure.code().matches("http_[34].*")) {
-                throw failure;
+                // The caller may be settling an earlier call under the same key.
+                throw new OutcomeUnknownException(failure.problem(), Objects.requireNonNull(write.idempotencyKey()));
             }
             return Optional.empty();
         }

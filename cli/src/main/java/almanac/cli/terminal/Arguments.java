@@ -9,6 +9,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import picocli.CommandLine.TypeConversionException;
 
 /**
  * The command's arguments as they were typed. Java decodes them by the locale, and puts a replacement character for what
@@ -28,6 +29,14 @@ public final class Arguments {
             }
         }
         return exact;
+    }
+
+    /** Java would take an empty one, as from a script's unset variable, for the current folder. */
+    public static Path path(String argument) {
+        if (argument.isEmpty()) {
+            throw new TypeConversionException("the path is empty. Name a file or a folder, or . for the current one");
+        }
+        return Path.of(argument);
     }
 
     private static String asUtf8(int index, int count) {

@@ -50,6 +50,11 @@ public final class Failure extends RuntimeException {
         return JsonNodeFactory.instance.objectNode().set("error", error);
     }
 
+    /** An earlier run may have saved a write under a key that the user gave, and without an answer that stays open. */
+    public Failure underGivenKey(String key) {
+        return exit == Exit.UNAVAILABLE ? new Failure(Exit.OUTCOME_UNKNOWN, leftOpen(error.deepCopy(), key)) : this;
+    }
+
     /** Empty for an exception that can only be a bug, which deserves its stack trace. */
     public static Optional<Failure> explain(Throwable thrown) {
         return Optional.ofNullable(
@@ -86,13 +91,18 @@ public final class Failure extends RuntimeException {
                 : JsonNodeFactory.instance.objectNode();
         String message = failure.problem().message();
         if (failure instanceof OutcomeUnknownException unknown) {
-            error.put("idempotency_key", unknown.idempotencyKey());
-            message += "\nThe write may be saved or not. To settle it, run the command again with --idempotency-key "
-                    + unknown.idempotencyKey();
-        } else if (failure.code().equals("tenant_not_found")) {
+            return leftOpen(error.put("message", message), unknown.idempotencyKey());
+        }
+        if (failure.code().equals("tenant_not_found")) {
             message += "\nMake the tenant with: almanac tenant create NAME";
         }
         return error.put("message", message);
+    }
+
+    private static ObjectNode leftOpen(ObjectNode error, String key) {
+        String cure = "\nThe write may be saved or not. To settle it, run the command again with --idempotency-key ";
+        return error.put("idempotency_key", key)
+                .put("message", error.path("message").asString("") + cure + key);
     }
 
     private static String describe(IOException failure) {

@@ -80,7 +80,7 @@ final class ExportOffer {
         if (terminal == null) {
             output.remark(warning + " To have that refused: --base " + version);
         } else if (!agrees(terminal, warning + "\nReplace the table all the same?", false)) {
-            throw new Failure(Exit.CONFLICT, "nothing was uploaded. Export the table again");
+            throw new Failure(Exit.CONFLICT, "this run uploaded nothing. Export the table again");
         }
     }
 
@@ -102,7 +102,7 @@ final class ExportOffer {
     private static boolean agrees(Console terminal, String question, boolean byDefault) {
         String answer = terminal.readLine("%s %s ", question, byDefault ? "[Y/n]" : "[y/N]");
         if (answer == null) {
-            throw new Failure(Exit.FAILED, "no answer, so nothing was uploaded");
+            throw new Failure(Exit.FAILED, "no answer, so this run uploaded nothing");
         }
         return answer.isBlank() ? byDefault : answer.strip().matches("(?i)y|yes");
     }
@@ -134,7 +134,7 @@ final class ExportOffer {
             counts = refused.problem().json().path("error");
         } catch (OutcomeUnknownException cutOff) {
             // This was a dry run, whose key is of no use to the upload.
-            throw new Failure(Exit.UNAVAILABLE, cutOff.problem().message() + "\nNothing was uploaded.");
+            throw new Failure(Exit.UNAVAILABLE, cutOff.problem().message() + "\nThis run uploaded nothing.");
         }
         long differing =
                 counts.path("changed").asLong(0) + counts.path("removed").asLong(0);
