@@ -122,6 +122,61 @@ export function held() {
     });
   }
 
+  /** Uploads a file that clashes, keeps the edit, and uploads the file again so that it wins every clash. */
+  async function keepAgainst(/** @type {string} */ file) {
+    assert.equal((await cluster.call("POST", `${table}/replace?allow_schema_change=true`, file)).clashes, 1);
+    await visit(`#/tenants/acme/${name}/clashes`, writeToken);
+    await page.getByRole("button", { name: "Keep" }).waitFor();
+    const listed = await page.locator("main td").allTextContents();
+    await page.getByRole("button", { name: "Keep" }).click();
+    await see("Kept the edits");
+    await cluster.call("POST", `${table}/replace?on_clash=file`, file);
+    return listed;
+  }
+
+  for (const method of ["PUT", "PATCH"]) {
+    for (const [columns, file, row] of [
+      ["the same columns", "host,team\nweb-1,core\n", "web-2,fixed"],
+      ["another column", "host,team,tier\nweb-1,core,gold\n", "web-2,fixed,"],
+    ]) {
+      it(`keeps a ${method} as such against a file that lacks the row and has ${columns}`, async () => {
+        await cluster.call("POST", `${table}/replace`, "host,team\nweb-1,core\nweb-2,core\n");
+        await cluster.call(method, `${table}/rows/web-2`, { team: "fixed" });
+        await keepAgainst(file);
+        assert.equal((await storedRows())[1], row);
+        assert.equal((await cluster.call("GET", `${table}/edits`)).edits[0].put, method === "PUT");
+      });
+    }
+  }
+
+  for (const [match, inFile, own, clashing] of [
+    ["ignore_case", "mcbob", "McBob", "MCBOB"],
+    ["cidr", "fd00::ab", "FD00::AB", "fd00:0::ab"],
+  ]) {
+    const putOverFile = async () => {
+      await cluster.call("POST", `${table}/replace?match=${match}`, `id,team\n${inFile},core\n`);
+      await cluster.call("PUT", `${table}/rows/${own}`, { id: own, team: "fixed" });
+    };
+
+    it(`shows and keeps the spelling ${own} that a put holds`, async () => {
+      await putOverFile();
+      const listed = await keepAgainst(`id,team\n${clashing},core\n`);
+      assert.deepEqual(await storedRows(), [`${own},fixed`]);
+      assert.deepEqual(listed.slice(2, 5), ["id", own, clashing]);
+    });
+
+    for (const slip of ["an edit", "a deletion"]) {
+      it(`still holds the put of ${own} from before a column was added, once ${slip} is undone`, async () => {
+        await putOverFile();
+        await cluster.call("POST", `${table}/replace?allow_schema_change=true`, `id,team,tier\n${inFile},core,gold\n`);
+        await visit(`#/tenants/acme/${name}`, writeToken);
+        await (slip === "an edit" ? editAndUndo("gold", 4) : deleteAndUndo(own, 4));
+        assert.deepEqual(await storedRows(), [`${own},fixed,gold`]);
+        assert.equal((await cluster.call("GET", `${table}/edits`)).edits[0].put, true);
+      });
+    }
+  }
+
   it("clears no edit that is saved while it clears all", async () => {
     await openTable();
     for (const key of ["web-1", "web-2", "web-3"]) await colleagueSets(key, { tier: "old" });
@@ -162,6 +217,20 @@ export function held() {
     await button("Clear web-1").waitFor();
     assert.deepEqual((await page.locator("main td:visible").allTextContents()).slice(2, 5), ["tier", "fixed", "gold"]);
   });
+
+  for (const list of ["rows", "edits"]) {
+    it(`takes no empty page of ${list} for the end of the list`, async () => {
+      await cluster.call("POST", `${table}/replace`, HOSTS);
+      await colleagueSets("web-1", { tier: "fixed" });
+      await page.route(new RegExp(`/${name}/${list}\\?`), async (route) => {
+        const url = route.request().url();
+        const json = await (await route.fetch({ url: url.replace("cursor=more&", "") })).json();
+        await route.fulfill({ json: url.includes("cursor=") ? json : { ...json, [list]: [], next_cursor: "more" } });
+      });
+      await visit(`#/tenants/acme/${name}/${list}`, writeToken);
+      await see("fixed");
+    });
+  }
 
   it("marks a row that is added to a full page of a large table", async () => {
     await openTable(numberedRows(1200));

@@ -21,6 +21,7 @@ import {
   typeInto,
   untilAllIsSent,
 } from "./browser.js";
+import { knownBug } from "./known-bug.js";
 
 function deferred() {
   /** @type {(value?: any) => void} */
@@ -69,9 +70,13 @@ export function slips() {
     assert.equal(await asksBeforeReload(), false);
   });
 
-  async function tickOverwriting() {
+  async function openSettings() {
     await openTable();
     await tab("Settings");
+  }
+
+  async function tickOverwriting() {
+    await openSettings();
     const box = page.getByLabel("Uploads replace earlier edits by default");
     await box.check();
     return box;
@@ -103,10 +108,12 @@ export function slips() {
     assert.equal(await page.locator("form.unsaved").count(), 1);
   });
 
-  /** Saves 0 hours. The request gets no answer once the function that this gives is called, and is then retried. */
-  async function saveHoursIntoTheVoid() {
-    await openTable();
-    await tab("Settings");
+  /**
+   * Saves 0 hours. The request gets no answer once the function that this gives is called, and is then retried.
+   * @param {() => Promise<unknown>} prepare opens the form
+   */
+  async function saveHoursIntoTheVoid(prepare = openSettings) {
+    await prepare();
     const { promise: lost, resolve: lose } = deferred();
     const { promise: sent, resolve: arrive } = deferred();
     let patches = 0;
@@ -145,8 +152,6 @@ export function slips() {
       } finally {
         lose();
       }
-      await page.getByRole("row", { name: `Hours until an edit settles 0 ${hours}` }).waitFor();
-      await button("Save mine").click();
       await untilAllIsSent();
       assert.equal(await storedHours(), hours);
     });
@@ -165,8 +170,83 @@ export function slips() {
       await button(answer).click();
       await page.locator("form[aria-busy]").waitFor({ state: "detached" });
       assert.equal(await storedHours(), hours);
+      await see(answer === "Cancel" ? "It isn't known whether that was saved" : "Settings saved");
     });
   }
+
+  /** Gives a function that delivers the page's next PATCH to the node, as a slow proxy would. */
+  async function copyOfNextPatch() {
+    const request = await page.waitForRequest((sent) => sent.method() === "PATCH");
+    return async () => assert.ok((await page.request.fetch(request)).ok());
+  }
+
+  it("lets no late first attempt overwrite a setting that was saved after “Save mine”", async () => {
+    const [deliver, lose] = await Promise.all([copyOfNextPatch(), saveHoursIntoTheVoid()]);
+    await cluster.call("PATCH", table, { settle_hours: 2 });
+    lose();
+    await button("Save mine").click();
+    await see("Settings saved");
+    await cluster.call("PATCH", table, { settle_hours: 700 });
+    await deliver();
+    assert.equal(await storedHours(), 700);
+  });
+
+  it("saves only the setting that it asked about again, if the first attempt had committed", async () => {
+    const [deliver, lose] = await Promise.all([copyOfNextPatch(), saveHoursIntoTheVoid(tickOverwriting)]);
+    await deliver();
+    await cluster.call("PATCH", table, { settle_hours: 2, overwrite_edits: false });
+    lose();
+    await button("Save mine").click();
+    await see("Settings saved");
+    const { settings } = await cluster.call("GET", table);
+    assert.deepEqual([settings.settle_hours, settings.overwrite_edits], [0, false]);
+  });
+
+  it("shows a later visit the setting that is still being saved", async () => {
+    const lose = await saveHoursIntoTheVoid();
+    try {
+      await tab("History");
+      await button("Leave").click();
+      await button("Inspect version 1").waitFor();
+      await tab("Settings");
+      assert.equal(await page.getByLabel("Hours until an edit settles").inputValue(), "0");
+      await page.getByLabel("Allow files with far fewer rows").check();
+      await button("Save").click();
+    } finally {
+      lose();
+    }
+    await untilAllIsSent();
+    const { settings } = await cluster.call("GET", table);
+    assert.deepEqual([settings.settle_hours, settings.allow_shrink], [0, true]);
+  });
+
+  it("asks again if a setting changes while its question is open", async () => {
+    await openSettings();
+    await page.getByLabel("Hours until an edit settles").fill("1");
+    await cluster.call("PATCH", table, { settle_hours: 2 });
+    await button("Save").click();
+    await button("Save mine").waitFor();
+    await cluster.call("PATCH", table, { settle_hours: 3 });
+    await button("Save mine").click();
+    await page
+      .getByRole("row", { name: "Hours until an edit settles 3 1" })
+      .or(page.getByText("Settings saved"))
+      .waitFor();
+    assert.equal(await storedHours(), 3);
+    await button("Cancel").click();
+  });
+
+  it("asks about a setting that a colleague saves while the request is on its way (a known bug)", async () => {
+    await openSettings();
+    const release = await holdBack(new RegExp(`/${name}$`), "PATCH");
+    await page.getByLabel("Hours until an edit settles").fill("1");
+    await Promise.all([page.waitForRequest((request) => request.method() === "PATCH"), button("Save").click()]);
+    await cluster.call("PATCH", table, { settle_hours: 2 });
+    release();
+    await see(/Someone changed these settings too|Settings saved/);
+    const hours = await storedHours();
+    knownBug("setting-overwritten-unasked", () => assert.equal(hours, 2));
+  });
 
   it("offers no Discard for a setting that is being saved", async () => {
     const lose = await saveHoursIntoTheVoid();

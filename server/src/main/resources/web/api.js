@@ -183,6 +183,19 @@ export async function read(path, call) {
 }
 
 /**
+ * A listing's next page that has items, or else its last. An empty page doesn't end a listing.
+ * @param {string} path
+ * @param {string} listName
+ * @param {Query} query
+ */
+export async function readPage(path, listName, query) {
+  let page = await read(path, { query });
+  while (page[listName].length === 0 && page.next_cursor)
+    page = await read(path, { query: { ...query, cursor: page.next_cursor } });
+  return page;
+}
+
+/**
  * @param {string} path
  * @param {string} listName
  * @param {Query} [query]

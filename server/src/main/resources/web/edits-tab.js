@@ -5,7 +5,7 @@ import { changesTable } from "./changes.js";
 import { confirm, toast, toastError } from "./dialogs.js";
 import { badge, button, element, emptyState, errorNote, fill } from "./dom.js";
 import { brief, briefPair, cellOf, count } from "./format.js";
-import { clearAll, clearOne, keepOne, listEdits } from "./held-edits.js";
+import { clearAll, clearOne, columnsOf, keepOne, listEdits } from "./held-edits.js";
 import { keyColumnsOf } from "./keys.js";
 import { mayWrite } from "./session.js";
 
@@ -120,7 +120,8 @@ function editsTable(table, edits, clear, keep) {
   const headings = ["State", keyColumns.join(", ") || "Key", "Column", "In the table", "In the last file", "Version"];
   const head = element("tr", {}, ...[...headings, ""].map((heading) => element("th", { scope: "col" }, heading)));
   const groups = edits.map((edit) => {
-    const places = placesOf(edit, keyColumns);
+    const shown = { ...edit, columns: columnsOf(table, edit) };
+    const places = placesOf(shown, keyColumns);
     const spanning = (/** @type {Content} */ content) => element("td", { rowSpan: places.length }, content);
     const action = (/** @type {string} */ label, /** @type {typeof clear} */ run) =>
       button(label, () => run(edit), { className: "quiet", ariaLabel: `${label} ${brief(edit.key)}` });
@@ -132,7 +133,7 @@ function editsTable(table, edits, clear, keep) {
       return element(
         "tr",
         {},
-        spanning(stateOf(edit)),
+        spanning(stateOf(shown)),
         spanning(key),
         ...cells,
         spanning(`${edit.version}`),

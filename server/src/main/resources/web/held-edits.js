@@ -1,7 +1,7 @@
 // The edits that a table holds against its last file: which cells they hold, and ending them.
 
-import { ApiError, hasCode, read } from "./api.js";
-import { cellsOf, count } from "./format.js";
+import { ApiError, hasCode, read, readPage } from "./api.js";
+import { cellOf, cellsOf, count } from "./format.js";
 import { keyColumnsOf } from "./keys.js";
 
 const KEYS_PER_BATCH = 1000;
@@ -28,14 +28,13 @@ export async function marksOf(table, keys, signal) {
 }
 
 /**
- * Whether those are all of the row's columns, apart from its key.
+ * The listed columns, and those of the key that a put holds in another spelling than the file's.
  * @param {Table} table
- * @param {Row} row
- * @param {string[]} columns
+ * @param {HeldEdit} edit
  */
-export function holdsAll({ description }, row, columns) {
-  const given = new Set([...columns, ...(description ? keyColumnsOf(description) : [])]);
-  return Object.keys(row).every((name) => given.has(name));
+export function columnsOf({ description }, { row, file_row: fileRow, columns, put }) {
+  if (!put || !row || !fileRow || !description) return columns;
+  return [...keyColumnsOf(description).filter((name) => cellOf(row, name) !== cellOf(fileRow, name)), ...columns];
 }
 
 /**
@@ -46,7 +45,7 @@ export function holdsAll({ description }, row, columns) {
  * @returns {Promise<{edits: HeldEdit[], next_cursor: string | null}>}
  */
 export function listEdits(table, clashes, cursor, limit) {
-  return read(`${table.path}/edits`, { query: { clashes, cursor, limit } });
+  return readPage(`${table.path}/edits`, "edits", { clashes, cursor, limit });
 }
 
 /**
@@ -65,11 +64,11 @@ export function clearOne(table, seen, seenVersion) {
  * @param {number} seenVersion
  */
 export function keepOne(table, seen, seenVersion) {
-  const { row, columns } = seen;
+  const { row } = seen;
   if (!row) return saveIfUnchanged(table, seen, seenVersion, { op: "delete" });
   // The listing's key is folded, so a put takes its spelling from the row.
-  const isWhole = !seen.file_row && holdsAll(table, row, columns);
-  const edit = isWhole ? { op: "put", row } : { op: "patch", row: cellsOf(row, columns) };
+  const isWhole = seen.put && !seen.file_row;
+  const edit = isWhole ? { op: "put", row } : { op: "patch", row: cellsOf(row, columnsOf(table, seen)) };
   return saveIfUnchanged(table, seen, seenVersion, edit);
 }
 

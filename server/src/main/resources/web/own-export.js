@@ -61,8 +61,8 @@ export async function isMostly(table, file, format, version) {
  */
 export async function mayHaveEdits(table) {
   try {
-    const { edits, next_cursor: more } = await listEdits(table, false, null, 1);
-    return edits.length > 0 || Boolean(more);
+    const { edits } = await listEdits(table, false, null, 1);
+    return edits.length > 0;
   } catch {
     return true;
   }

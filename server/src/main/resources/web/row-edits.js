@@ -70,7 +70,7 @@ export function saveCell(table, key, seen, column, value) {
     if (theirs === value) return null;
     if (theirs !== known && !(await prefersOwn(table, key, column, before, theirs, value))) return null;
     known = theirs;
-    const held = await heldColumns(table, key, row);
+    const held = await heldColumns(table, key);
     return {
       version: await table.commit("PATCH", ROW, { query: { key }, body: { [column]: value }, headers }),
       replaced: theirs,
@@ -138,7 +138,7 @@ export function deleteRow(table, key, seen) {
       danger: true,
     };
     if (changed && !(await interrupt(question, changesTable([{ key, before: seen, after: row }])))) return null;
-    const held = await heldColumns(table, key, row);
+    const held = await heldColumns(table, key);
     return { version: await table.commit("DELETE", ROW, { query: { key }, headers }), row, held };
   });
 }

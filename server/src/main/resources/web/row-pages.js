@@ -1,7 +1,7 @@
 // Decides which rows are on screen. A small table is held whole, so it can be sorted and filtered. A large one is
 // paged in the store's order, searched by exact key, and kept current by looking up the keys on screen.
 
-import { read } from "./api.js";
+import { readPage } from "./api.js";
 import { cellOf, count, number } from "./format.js";
 import { distinctRows, isOwnRow, keyColumnsOf, keyOf } from "./keys.js";
 
@@ -98,7 +98,7 @@ export class RowPages {
    * @returns {Promise<RowPage>}
    */
   #list(cursor, limit) {
-    return read(`${this.#table.path}/rows`, { query: { cursor, limit } });
+    return readPage(`${this.#table.path}/rows`, "rows", { cursor, limit });
   }
 
   /**

@@ -1,7 +1,7 @@
 // The Settings tab: the number of copies, the defaults of uploads, erasing the history, and dropping the table.
 
-import { write } from "./api.js";
-import { confirm, confirmByName, toast } from "./dialogs.js";
+import { OutcomeUnknown, write } from "./api.js";
+import { confirm, confirmByName, toast, toastError } from "./dialogs.js";
 import { button, choice, element, emptyState, field, form, plainTable, select, tableRow } from "./dom.js";
 import { guardAgainstLeaving, guardTyping } from "./leaving.js";
 import { inTurn } from "./timing.js";
@@ -28,9 +28,6 @@ const LABELS = {
 
 /** @type {Map<string, Saving>} by the table's path, since a save outlasts its form */
 const savings = new Map();
-
-/** A colleague changed a setting between two attempts to save it. */
-class ChangedMeanwhile extends Error {}
 
 /**
  * @param {Table} table
@@ -80,7 +77,8 @@ function settingsForm(table, signal) {
   const saving = savings.get(table.path) ?? { saves: inTurn(), underWay: new Set() };
   savings.set(table.path, saving);
   const { saves, underWay } = saving;
-  const isBeingSaved = (/** @type {string} */ name) => [...underWay].flat().some((change) => change.name === name);
+  const lastSent = (/** @type {string} */ name) => [...underWay].flat().findLast((change) => change.name === name);
+  const isBeingSaved = (/** @type {string} */ name) => lastSent(name) !== undefined;
   const touched = () =>
     Object.entries(controls).filter(
       ([name, control]) => name in seen && (entered(control) !== seen[name] || isBeingSaved(name)),
@@ -90,7 +88,7 @@ function settingsForm(table, signal) {
 
   const follow = () => {
     for (const [name, control] of Object.entries(controls)) {
-      const value = stored(name);
+      const value = lastSent(name)?.own ?? stored(name);
       const isUsers = isBeingSaved(name) || (entered(control) !== seen[name] && entered(control) !== value);
       if (value === undefined || value === seen[name] || (name in seen && isUsers)) continue;
       seen[name] = value;
@@ -103,41 +101,43 @@ function settingsForm(table, signal) {
     const changes = touched().map(([name, control]) => ({ name, own: entered(control) }));
     underWay.add(changes);
     view.ariaBusy = "true";
-    try {
-      await guardAgainstLeaving(saves(() => send(changes)));
-    } finally {
-      underWay.delete(changes);
-      follow();
-    }
+    await guardAgainstLeaving(saves(() => send(changes))).catch(toastError);
+    underWay.delete(changes);
+    follow();
   };
-  /**
-   * @param {Change[]} changes
-   * @param {Record<string, unknown>} known the settings that the user has agreed to replace
-   */
-  const contestedOf = async (changes, known) => {
+  /** Those that the table doesn't have now. */
+  const lacking = async (/** @type {Change[]} */ changes) => {
     await table.refresh();
     if (table.failure) throw table.failure;
     return changes
       .map((change) => ({ ...change, theirs: stored(change.name) }))
-      .filter(({ name, own, theirs }) => theirs !== known[name] && theirs !== own);
+      .filter(({ own, theirs }) => theirs !== own);
+  };
+  /**
+   * Reads again after each answer, since a question may stay open for long.
+   * @param {Change[]} changes
+   * @param {Record<string, unknown>} known the settings that the user has agreed to replace, which their answers add to
+   */
+  const mayReplace = async (changes, known) => {
+    for (;;) {
+      const contested = (await lacking(changes)).filter(({ name, theirs }) => theirs !== known[name]);
+      if (contested.length === 0) return true;
+      if (!(await prefersOwn(table, contested))) return false;
+      for (const { name, theirs } of contested) known[name] = theirs;
+    }
   };
   const send = async (/** @type {Change[]} */ changes) => {
     const known = { ...seen };
-    const call = { body: Object.fromEntries(changes.map(({ name, own }) => [name, own])), expects: "copies" };
-    let contested = await contestedOf(changes, known);
-    const compareAgain = async () => {
-      contested = await contestedOf(changes, known);
-      if (contested.length > 0) throw new ChangedMeanwhile();
-    };
-    for (;;) {
-      if (contested.length > 0 && !(await prefersOwn(table, contested))) return;
-      for (const { name, theirs } of contested) known[name] = theirs;
-      try {
-        await write("PATCH", table.path, call, compareAgain);
-        break;
-      } catch (error) {
-        if (!(error instanceof ChangedMeanwhile)) throw error;
-      }
+    for (let left = changes; left.length > 0; ) {
+      if (!(await mayReplace(left, known))) return;
+      const knownAtFirst = { ...known };
+      const body = Object.fromEntries(left.map(({ name, own }) => [name, own]));
+      await write("PATCH", table.path, { body, expects: "copies" }, async () => {
+        if (!(await mayReplace(left, known))) throw new OutcomeUnknown(new Error("Your change was already sent once."));
+      });
+      // If an earlier attempt had committed, the retry changed nothing, so an answer given in between needs a write of its own.
+      const answered = left.filter(({ name }) => known[name] !== knownAtFirst[name]);
+      left = answered.length > 0 ? await lacking(answered) : [];
     }
     for (const { name, own } of changes) seen[name] = own;
     await table.refresh();

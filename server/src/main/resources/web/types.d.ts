@@ -94,6 +94,7 @@ interface UploadResult extends FileChanges {
 interface EditMark {
   key: string;
   columns: string[];
+  put: boolean;
   clash: boolean;
   version: number;
 }

@@ -2,7 +2,7 @@
 
 import { hasCode } from "./api.js";
 import { cellOf, cellsOf } from "./format.js";
-import { holdsAll, marksOf } from "./held-edits.js";
+import { marksOf } from "./held-edits.js";
 import { isOwnRow } from "./keys.js";
 
 /** A builder knows the edits, and a save waits no longer than this for one. */
@@ -13,14 +13,13 @@ const PATIENCE_MILLIS = 10_000;
 /**
  * @param {Table} table
  * @param {string} key
- * @param {Row} row
- * @returns {Promise<string[] | null>} the columns that edits hold; null if they hold the whole row, or if that isn't known
+ * @returns {Promise<string[] | null>} the columns that patches hold; null if a put holds the row, or if that isn't known
  */
-export async function heldColumns(table, key, row) {
+export async function heldColumns(table, key) {
   const marks = await marksOf(table, [key], AbortSignal.timeout(PATIENCE_MILLIS)).catch(() => null);
-  const columns = marks?.get(key)?.columns;
-  if (!columns) return marks && [];
-  return columns.length === 0 || holdsAll(table, row, columns) ? null : columns;
+  const mark = marks?.get(key);
+  if (!mark) return marks && [];
+  return mark.put || mark.columns.length === 0 ? null : mark.columns;
 }
 
 /**
@@ -77,6 +76,8 @@ async function undo(table, key, version, staying) {
   const [marks, { rows }] = await Promise.all([marksOf(table, [key]).catch(() => null), table.lookUp([key])]);
   const mark = marks?.get(key);
   if (!description || mark?.version !== version) return null;
+  // A clear would end the put, and no patch holds a row's presence again.
+  if (mark.put) return null;
   const row = rows[0] && isOwnRow(description, key, rows[0]) ? rows[0] : null;
   const cells = staying(row, mark.columns);
   if (!cells) return null;

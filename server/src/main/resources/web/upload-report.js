@@ -1,6 +1,6 @@
 // What an upload would do, and what it did to rows that had been edited.
 
-import { read } from "./api.js";
+import { readPage } from "./api.js";
 import { changesTable } from "./changes.js";
 import { badge, button, element, errorNote, fill, tile } from "./dom.js";
 import { brief, count, number } from "./format.js";
@@ -152,8 +152,9 @@ export function editsReport(table, result) {
   const load = async (/** @type {string | null} */ cursor) => {
     try {
       /** @type {{edits: (RowChange & {kind: string})[], next_cursor: string | null}} */
-      const { edits, next_cursor: next } = await read(`${table.path}/uploads/${result.upload}/edits`, {
-        query: { cursor, limit: EDITS_PER_PAGE },
+      const { edits, next_cursor: next } = await readPage(`${table.path}/uploads/${result.upload}/edits`, "edits", {
+        cursor,
+        limit: EDITS_PER_PAGE,
       });
       const hadFocus = page.contains(document.activeElement);
       const labels = edits.map(({ kind }) => badge(kind, FATES[kind].tone));

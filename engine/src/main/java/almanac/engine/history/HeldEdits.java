@@ -109,7 +109,11 @@ final class HeldEdits {
             left = all.subList(some.count(), all.size());
             for (Reads.HeldEdit edit : some.rows()) {
                 marks.add(new Reads.EditMark(
-                        spellings.getOrDefault(edit.key(), edit.key()), edit.columns(), edit.clash(), edit.version()));
+                        spellings.getOrDefault(edit.key(), edit.key()),
+                        edit.columns(),
+                        edit.put(),
+                        edit.clash(),
+                        edit.version()));
             }
         }
         return marks;
@@ -145,7 +149,13 @@ final class HeldEdits {
                         .mapToObj(names::get)
                         .toList();
                 held.add(new Reads.HeldEdit(
-                        key.text(), named(key, entry.over(file)), named(key, file), columns, clash, entry.version()));
+                        key.text(),
+                        named(key, entry.over(file)),
+                        named(key, file),
+                        columns,
+                        entry.presence() == Entry.Presence.PRESENT,
+                        clash,
+                        entry.version()));
             }
         }
         return held;

@@ -59,6 +59,7 @@ public final class Reads {
             @Nullable Map<String, String> row,
             @Nullable Map<String, String> fileRow,
             List<String> columns,
+            boolean put,
             boolean clash,
             long version) {}
 
@@ -184,7 +185,7 @@ public final class Reads {
     }
 
     /** Which places of a row are held, without their values. */
-    public record EditMark(String key, List<String> columns, boolean clash, long version) {}
+    public record EditMark(String key, List<String> columns, boolean put, boolean clash, long version) {}
 
     /** For those of the keys that have edits, in the latest version. Each is spelled as it was first given. */
     public List<EditMark> editMarks(TableName name, List<String> keys, Charge charge) {

@@ -162,6 +162,8 @@ final class HistoryRoutes {
                 edit.fileRow(),
                 "columns",
                 edit.columns(),
+                "put",
+                edit.put(),
                 "clash",
                 edit.clash(),
                 "version",
