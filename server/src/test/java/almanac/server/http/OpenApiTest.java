@@ -2,10 +2,15 @@ package almanac.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,6 +40,23 @@ class OpenApiTest {
         assertThat(file.findValues("$ref"))
                 .isNotEmpty()
                 .allMatch(reference -> resolve(reference).isObject());
+    }
+
+    /** No test provokes every error, so the fields are taken from the source, where it names them in place. */
+    @Test
+    void problemHasTheFieldsThatErrorsAreGiven() throws IOException {
+        Pattern field = Pattern.compile("\\.with\\(\\s*\"([a-z_]+)\",");
+        List<String> given = new ArrayList<>();
+        for (String module : List.of("engine", "server")) {
+            try (Stream<Path> all = Files.walk(Path.of("..", module, "src/main/java"))) {
+                for (Path source : all.filter(Files::isRegularFile).toList()) {
+                    field.matcher(Files.readString(source)).results().forEach(found -> given.add(found.group(1)));
+                }
+            }
+        }
+        assertThat(given)
+                .contains("line")
+                .isSubsetOf(file.at("/components/schemas/Problem/properties").propertyNames());
     }
 
     private static String summary(String method, String path, String guard, List<String> options) {
