@@ -114,8 +114,10 @@ public final class Csv {
                 && !type.equals(PARQUET)
                 && (content.length() < 0 || content.length() > Content.PIECE_BYTES);
         content.crc32c().ifPresent(crc -> call.header(packs ? "Unencoded-Digest" : "Content-Digest", digest(crc)));
-        if (packs || !encoding.isEmpty()) {
-            call.header("Content-Encoding", packs ? "zstd" : encoding);
+        if (packs) {
+            call.packed();
+        } else if (!encoding.isEmpty()) {
+            call.header("Content-Encoding", encoding);
         }
         Content sent = packs ? new PackedContent(content, packing, progress) : content;
         LongConsumer ofSent = packs ? position -> {} : progress;

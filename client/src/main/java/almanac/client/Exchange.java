@@ -50,6 +50,7 @@ final class Exchange {
     private int lostAttempts;
     private @Nullable Whereabouts whereabouts;
     private boolean mayHaveLanded;
+    private boolean wasDamaged;
     private boolean isResending;
     private Problem last = Problem.noReply("No node answered in time. Check that the cluster is up.");
 
@@ -222,6 +223,10 @@ final class Exchange {
             passOver(attempt.node(), response.problem());
             return null;
         }
+        if (response.isRefusal() && isOfBrokenBody(response)) {
+            sendBrokenBodyAgain(response.problem());
+            return null;
+        }
         if (response.isRefusal()) {
             throw refusal(response);
         }
@@ -280,14 +285,29 @@ final class Exchange {
         }
     }
 
-    /** The refusal of a token or of a damaged body is not the idempotency key's outcome, so it says nothing of an earlier attempt. */
+    private static boolean isOfBrokenBody(Response response) {
+        return response.problem().code().equals("digest_mismatch")
+                || response.json().at("/error/broken_body").asBoolean(false);
+    }
+
+    /**
+     * Damage from the way says nothing of the idempotency key's outcome, which an earlier call may have given it. Only zstd
+     * that the caller made can be broken of itself, and is taken to be so when it fails again.
+     */
+    private void sendBrokenBodyAgain(Problem problem) {
+        retryAfter(problem, 0);
+        if (wasDamaged) {
+            boolean isFaultOfFile = problem.code().equals("invalid_csv") && !call.isPacked();
+            throw isFaultOfFile && !hasUnsettledAttempt() ? new RefusedException(problem) : giveUp();
+        }
+        wasDamaged = true;
+    }
+
+    /** The refusal of a token is not the idempotency key's outcome, so it says nothing of an earlier attempt. */
     private AlmanacClientException refusal(Response response) {
         Problem problem = response.problem();
         last = problem;
-        boolean beforeKey = problem.status() == 401
-                || problem.status() == 403
-                || problem.code().equals("digest_mismatch")
-                || response.json().at("/error/broken_body").asBoolean(false);
+        boolean beforeKey = problem.status() == 401 || problem.status() == 403;
         return beforeKey && hasUnsettledAttempt() ? giveUp() : new RefusedException(problem);
     }
 

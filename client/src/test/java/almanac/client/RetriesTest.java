@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.client.FakeHttpNode.Answer;
 import almanac.client.FakeHttpNode.Request;
+import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RetriesTest {
     private static final Answer SAVED = Answer.ok("{'version': 7}");
     private static final Answer TOO_SMALL = Answer.error(507, "node_too_small");
+    private static final UploadOptions SECOND_RUN = UploadOptions.DEFAULT.idempotencyKey("used");
+    private static final Csv ZIPPED = Csv.of(Zstd.compress(new byte[1])).zstdCompressed();
     private static final ClientOptions PATIENT = ClientOptions.DEFAULT.withPatience(Duration.ofMinutes(1));
     private static final ClientOptions HASTY = ClientOptions.DEFAULT.withPatience(Duration.ofMillis(100));
 
@@ -204,11 +207,50 @@ class RetriesTest {
 
     @Test
     void retryThatCannotBeUnzippedLeavesTheOutcomeUnknown() {
-        Answer broken = new Answer(
-                400, "{\"error\":{\"code\":\"invalid_csv\",\"message\":\"\",\"broken_body\":true}}", Map.of());
-        Table table = answering(PATIENT, Answer.HANG_UP, broken);
+        Table table = answering(PATIENT, Answer.HANG_UP, brokenBody("invalid_csv"));
         assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(OutcomeUnknownException.class);
         assertThatThrownBy(() -> table.put("a", Map.of())).isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void damagedFileIsSentAgain() {
+        Table table = answering(PATIENT, Answer.error(400, "digest_mismatch"), Answer.error(409, "conflict"));
+        assertThat(catchThrowableOfType(RefusedException.class, () -> table.replace(Csv.of("k\na\n"), SECOND_RUN))
+                        .code())
+                .isEqualTo("conflict");
+    }
+
+    @Test
+    void fileThatIsDamagedTwiceLeavesTheOutcomeUnknown() {
+        assertUnknownAfterTwo(Answer.error(400, "digest_mismatch"), Csv.of("k\na\n"));
+    }
+
+    @Test
+    void packedFileThatIsDamagedTwiceLeavesTheOutcomeUnknown() {
+        assertUnknownAfterTwo(brokenBody("invalid_csv"), Csv.of(new byte[Content.PIECE_BYTES + 1]));
+    }
+
+    @Test
+    void braidThatIsDamagedTwiceLeavesTheOutcomeUnknown() {
+        assertUnknownAfterTwo(brokenBody("invalid_request"), ZIPPED);
+    }
+
+    @Test
+    void callersZstdIsRefusedOnceItHasFailedTwice() {
+        Table table = answering(PATIENT, brokenBody("invalid_csv"));
+        assertThatThrownBy(() -> table.replace(ZIPPED, SECOND_RUN)).isInstanceOf(RefusedException.class);
+        assertThat(requests).hasSize(2);
+    }
+
+    private void assertUnknownAfterTwo(Answer damaged, Csv file) {
+        Table table = answering(PATIENT, damaged);
+        assertThatThrownBy(() -> table.replace(file, SECOND_RUN)).isInstanceOf(OutcomeUnknownException.class);
+        assertThat(requests).hasSize(2);
+    }
+
+    private static Answer brokenBody(String code) {
+        return new Answer(
+                400, "{\"error\":{\"code\":\"" + code + "\",\"message\":\"\",\"broken_body\":true}}", Map.of());
     }
 
     @Test

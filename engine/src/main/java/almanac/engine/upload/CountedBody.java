@@ -75,7 +75,7 @@ final class CountedBody implements Body {
 
     /** Throws if the body was damaged on its way. One that is checked is read to its end for that. */
     void requireUndamaged() {
-        if (body.isChecked()) {
+        if (body.isChecked() || soFar().rest() == Rest.BROKEN) {
             skipRest();
         }
     }

@@ -150,6 +150,31 @@ class RefusedFilesTest {
     }
 
     @Test
+    void brokenRetryWithoutADigestIsNotTakenForAnotherFile() {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            replace(scene, "", body(MENDED));
+            Body broken =
+                    () -> CompletableFuture.failedFuture(ErrorCode.INVALID_REQUEST.because("A record is repeated."));
+
+            assertRefused(ErrorCode.INVALID_REQUEST, () -> replace(scene, "", broken));
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'',SCHEMA_MISMATCH", "base=0,CONFLICT"})
+    void unreadableFileDoesNotGetTheRefusalOfASoundOne(String query, ErrorCode refusal) {
+        Scene.small(scene -> {
+            scene.auditor.stop();
+            scene.replace("", "id,a", "k,first");
+            assertRefused(refusal, () -> replace(scene, query, body("id,b\nk,1\n")));
+
+            assertRefused(ErrorCode.IDEMPOTENCY_KEY_REUSED, () -> replace(scene, query, body("")));
+            assertRefused(refusal, () -> replace(scene, query, body("id,b\nk,1\n")));
+        });
+    }
+
+    @Test
     void emptyFileIsNotBlamedForAnothersDuplicates() {
         Scene.small(scene -> {
             scene.auditor.stop();

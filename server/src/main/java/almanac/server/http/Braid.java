@@ -190,7 +190,9 @@ final class Braid implements Body, AutoCloseable {
     }
 
     private static AlmanacException malformed() {
-        return ErrorCode.INVALID_REQUEST.because(
-                "The braid has a record that is repeated, out of order or after the last. Send the file again.");
+        return ErrorCode.INVALID_REQUEST
+                .because(
+                        "The braid has a record that is repeated, out of order or after the last. Send the file again.")
+                .with("broken_body", true);
     }
 }

@@ -3,6 +3,7 @@ package almanac.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.AlmanacException;
 import almanac.engine.port.Body;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -59,6 +60,15 @@ class BraidTest {
         assertThatThrownBy(() -> read(1, joined(first, last), first)).hasMessageContaining("repeated");
         assertThatThrownBy(() -> read(1, joined(first, last), record(2, new byte[5])))
                 .hasMessageContaining("after the last");
+    }
+
+    @Test
+    void damagedRecordNumberSaysThatTheBodyIsBroken() {
+        assertThatThrownBy(() -> read(1, joined(record(0, new byte[5]), record(0, new byte[0]))))
+                .cause()
+                .isInstanceOfSatisfying(
+                        AlmanacException.class,
+                        e -> assertThat(e.problem().details()).containsEntry("broken_body", true));
     }
 
     private static byte[] read(int seed, byte[]... strands) {
