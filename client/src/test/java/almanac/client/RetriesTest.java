@@ -2,10 +2,12 @@ package almanac.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import almanac.client.FakeHttpNode.Answer;
 import almanac.client.FakeHttpNode.Request;
+import almanac.reference.KnownBug;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -240,6 +242,14 @@ class RetriesTest {
         Table table = answering(PATIENT, brokenBody("invalid_csv"));
         assertThatThrownBy(() -> table.replace(ZIPPED, SECOND_RUN)).isInstanceOf(RefusedException.class);
         assertThat(requests).hasSize(2);
+    }
+
+    @Test
+    @KnownBug("zstd-damaged-twice")
+    void callersZstdThatIsDamagedTwiceIsNotCalledRefused() {
+        Table table = answering(PATIENT, brokenBody("invalid_csv"), brokenBody("invalid_csv"), SAVED);
+        assertThat(catchThrowable(() -> table.replace(ZIPPED, SECOND_RUN)) instanceof RefusedException)
+                .isFalse();
     }
 
     private void assertUnknownAfterTwo(Answer damaged, Csv file) {

@@ -202,11 +202,14 @@ public final class Uploads {
 
     /** Whether a refusal blames its file or has seen all of it. Any other stands for the upload's options alone. */
     private static boolean isOfOneFile(Outcome.Ended end) {
-        return Upload.isFaultOfFile(end.problem())
-                || (end.read() != null && end.read().rest() == Outcome.BytesRead.Rest.NONE);
+        return Upload.isFaultOfFile(end.problem()) || hasSeenAll(end);
     }
 
-    /** A file that can't be parsed has no digest, and may well be the one that was refused for the table's state. */
+    private static boolean hasSeenAll(Outcome.Ended end) {
+        return end.read() != null && end.read().rest() == Outcome.BytesRead.Rest.NONE;
+    }
+
+    /** A file that can't be parsed has no digest. Only its bytes can show that it is the earlier one. */
     private static boolean isOfAnotherFile(Outcome.Ended end, Intake intake, CountedBody body) {
         if (end.digest() == null) {
             return isOfOneFile(end) && end.read() != null && !body.repeats(end.read());
@@ -216,7 +219,7 @@ public final class Uploads {
         if (!digest.isEmpty()) {
             return !digest.equals(end.digest());
         }
-        if (end.result() == null && !Upload.isFaultOfFile(end.problem())) {
+        if (hasSeenAll(end) && body.repeats(requireNonNull(end.read()))) {
             return false;
         }
         body.requireUndamaged();
