@@ -17,14 +17,14 @@ A run opens its upload before the comparison, to fix the base, and reads the boo
 
 ## Fix
 
-A run that joins another's upload aborts its own.
+At first, a run that joined another's upload aborted its own. Now [the bookmark is saved before the upload is opened](resumed-upload-loses-its-base.md), so a run that joins opens none.
 
 The upload of a killed run that nobody resumes, as with `--restart`, is still left for the cluster to abort. A run can't tell it from one that another run is sending.
 
 ## Cost
 
-Two more requests in that case.
+None.
 
 ## Test
 
-`UploadTest.runThatJoinsAnothersUploadAbortsItsOwn`, which failed before the fix.
+`UploadTest.runThatComparesItsFileSharesItsUploadAndLeavesNoneOpen`. It replaced the first fix's test, which moved a bookmark in during the comparison.

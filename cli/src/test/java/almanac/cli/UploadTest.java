@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -194,27 +195,91 @@ class UploadTest {
     }
 
     @Test
-    void runThatJoinsAnothersUploadAbortsItsOwn() throws Exception {
-        almanac.write("joined.csv", FILE);
+    void runThatComparesItsFileSharesItsUploadAndLeavesNoneOpen() throws Exception {
         try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
-            String upload = interrupt(valve, "acme/joined joined.csv");
-            valve.open();
-            Path state = Files.createDirectory(almanac.home().resolve("late-state"));
-            FutureTask<Path> bookmarkAppears = new FutureTask<>(() -> {
-                Files.move(state, state.resolveSibling("early-state"));
-                return Files.createSymbolicLink(state, state.resolveSibling("state"));
-            });
-            valve.beforeTheNextComparison(bookmarkAppears);
+            String upload = inTwoParts(valve, "joined") + " --timeout 600";
+            CompletableFuture<Running> first = new CompletableFuture<>();
+            FutureTask<Integer> paused = new FutureTask<>(() -> signal(first.get(), "STOP"));
+            valve.beforeTheNextComparison(paused);
+            first.complete(almanac.start(upload));
+            Result second;
+            try {
+                Installation.await("the first run is paused", paused::isDone);
+                assertThat(paused.get()).isZero();
+                second = almanac.ok(upload);
+            } finally {
+                signal(first.get(), "CONT");
+            }
 
-            Result joiner = almanac.start(Map.of("XDG_STATE_HOME", state.toString()), upload)
-                    .finish();
+            assertThat(first.get().finish().expect(Exit.OK).json()).isEqualTo(second.json());
 
-            assertThat(joiner.expect(Exit.OK).err()).contains("Resuming upload");
             Table table = cluster.client().table("acme/joined");
             assertThat(valve.uploads().stream()
                             .map(id -> table.upload(id).status().state()))
-                    .containsExactlyInAnyOrder("committed", "aborted");
+                    .containsExactly("committed");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cut-probe,same_as=0,true,--overwrite-edits,OK", "cut-other,/last-file,false,'',CONFLICT"})
+    void runThatIsKilledBeforeItsPartsKeepsItsBase(
+            String name, String request, boolean isLast, String options, Exit exit) throws Exception {
+        Table table = cluster.client().table("acme/" + name);
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = inTwoParts(valve, name) + " " + options;
+            if (isLast) {
+                almanac.ok(upload);
+            }
+            killAt(valve, request, upload);
+            if (isLast) {
+                table.patch("k1", Map.of("note", "later"));
+            } else {
+                table.replace(Csv.of("sku,note\nk1,later\n"));
+            }
+
+            almanac.run(upload).expect(exit);
+
+            assertThat(table.get("k1", table.info().version()).row()).contains(Map.of("sku", "k1", "note", "later"));
+        }
+    }
+
+    @Test
+    void commitByDigestCountsOnlyUntilTheTableIsReplaced() throws Exception {
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = inTwoParts(valve, "outdated");
+            almanac.ok(upload);
+            killAt(valve, "DELETE /", upload);
+            cluster.client()
+                    .table("acme/outdated")
+                    .replace(Csv.of("sku,note\nk1,other\n"), UploadOptions.DEFAULT.allowShrink(true));
+
+            assertThat(almanac.ok(upload).err()).contains("had committed this file as version 2");
+        }
+    }
+
+    /** Writes a file that is just large enough to be known as a table's last, and returns the command that uploads it. */
+    private String inTwoParts(Valve valve, String name) throws Exception {
+        almanac.write(name + ".csv", FILE.substring(0, FILE.indexOf("k60000,")));
+        return "upload acme/%s %s.csv --part-size 3 --json --token-file data/admin.token --url %s"
+                .formatted(name, name, valve.url());
+    }
+
+    private static int signal(Running run, String name) throws Exception {
+        return new ProcessBuilder(
+                        "bash", "-c", "kill -" + name + " " + run.process().pid())
+                .start()
+                .waitFor();
+    }
+
+    /** The request never reaches the node. */
+    private void killAt(Valve valve, String request, String command) throws Exception {
+        valve.swallow(request);
+        Running run = almanac.start(command);
+        Installation.await(
+                "the request is made",
+                () -> valve.hasSwallowed() || !run.process().isAlive());
+        run.process().destroyForcibly();
+        assertThat(run.finish().out()).isEmpty();
     }
 
     @Test

@@ -30,6 +30,7 @@ final class Valve implements AutoCloseable {
     private volatile Runnable beforeComparison = () -> {};
     private final Set<String> uploads = ConcurrentHashMap.newKeySet();
     private volatile int swallowedPart;
+    private final Set<String> toSwallow = ConcurrentHashMap.newKeySet();
     private volatile boolean used;
     private volatile boolean isCut;
     private volatile Pattern unanswered = NOTHING;
@@ -97,6 +98,15 @@ final class Valve implements AutoCloseable {
         unanswered = request;
     }
 
+    /** The next request with this text is neither passed on nor answered. */
+    void swallow(String text) {
+        toSwallow.add(text);
+    }
+
+    boolean hasSwallowed() {
+        return toSwallow.isEmpty();
+    }
+
     boolean wasUsed() {
         return used;
     }
@@ -148,6 +158,7 @@ final class Valve implements AutoCloseable {
                     parts.add(number);
                     Optional.ofNullable(beforeParts.remove(number)).ifPresent(Runnable::run);
                 }
+                cut |= toSwallow.removeIf(text::contains);
                 if (!cut) {
                     cut = isShut();
                     to.getOutputStream().write(buffer, 0, cut ? Math.min(length, 1000) : length);

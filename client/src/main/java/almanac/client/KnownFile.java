@@ -42,10 +42,28 @@ record KnownFile(String head, String digest) {
             if (!known.get().is(first.content(), parts)) {
                 return Optional.empty();
             }
-            call.option("same_as", known.get().digest).header("Content-Type", first.type());
-            return Optional.of(new UploadResult(transport.json(call.lengthy(), "version")));
+            return offer(transport, call, first, known.get().digest);
         } catch (IOException failure) {
             throw new RefusedException(Payload.problemOf(failure));
+        }
+    }
+
+    /** For a key that has an outcome. The file's digest gets that, whichever file the table has had since. */
+    static Optional<UploadResult> retry(
+            Transport transport, String tablePath, Iterator<Csv> parts, UploadOptions options) {
+        Call call = options.applyTo(Call.write("POST", tablePath + "/replace"));
+        Csv first = parts.next();
+        try {
+            return offer(transport, call, first, digestOfParts(first.content(), parts));
+        } catch (IOException failure) {
+            throw new RefusedException(Payload.problemOf(failure));
+        }
+    }
+
+    private static Optional<UploadResult> offer(Transport transport, Call call, Csv first, String digest) {
+        try {
+            call.option("same_as", digest).header("Content-Type", first.type());
+            return Optional.of(new UploadResult(transport.json(call.lengthy(), "version")));
         } catch (RefusedException refused) {
             if (!refused.code().equals("file_unknown")) {
                 throw refused;
@@ -76,19 +94,21 @@ record KnownFile(String head, String digest) {
     }
 
     private boolean is(Content first, Iterator<Csv> parts) throws IOException {
-        if (!digestOf(first, HEAD_BYTES).equals(head)) {
-            return false;
-        }
+        return digestOf(first, HEAD_BYTES).equals(head)
+                && digestOfParts(first, parts).equals(digest);
+    }
+
+    private static String digestOfParts(Content first, Iterator<Csv> parts) throws IOException {
         String part = digestOf(first, Long.MAX_VALUE);
         if (!parts.hasNext()) {
-            return part.equals(digest);
+            return part;
         }
         MessageDigest all = sha256();
         all.update(part.getBytes(US_ASCII));
         while (parts.hasNext()) {
             all.update(digestOf(parts.next().content(), Long.MAX_VALUE).getBytes(US_ASCII));
         }
-        return text(all).equals(digest);
+        return text(all);
     }
 
     private static String digestOf(Content content, long maxBytes) throws IOException {
@@ -123,8 +143,10 @@ record KnownFile(String head, String digest) {
     /**
      * Offers a file that no table has. That writes nothing, but binds the table's present version to the options' key, as
      * the base of the request that follows.
+     *
+     * @return false if the key has an outcome already
      */
-    static void fixBase(Transport transport, String target, UploadOptions options) {
+    static boolean fixBase(Transport transport, String target, UploadOptions options) {
         Call call = options.applyTo(Call.write("POST", target)).option("same_as", NO_FILE);
         try {
             transport.json(call.header("Content-Type", "text/csv").lengthy(), "version");
@@ -134,6 +156,8 @@ record KnownFile(String head, String digest) {
                     .contains(refused.code())) {
                 throw refused;
             }
+            return !refused.code().equals("idempotency_key_reused");
         }
+        return true;
     }
 }

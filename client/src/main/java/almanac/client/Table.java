@@ -193,7 +193,10 @@ public final class Table {
      * same options. Otherwise nothing is written. {@link #replace} tries this by itself for a large file.
      */
     public Optional<UploadResult> replaceIfSame(Iterator<Csv> parts, UploadOptions options) {
-        return KnownFile.replace(transport, path, parts, beginReplace(options));
+        UploadOptions keyed = options.keyed();
+        return options.declaresBase() || KnownFile.fixBase(transport, path + "/replace", keyed)
+                ? KnownFile.replace(transport, path, parts, keyed)
+                : KnownFile.retry(transport, path, parts, keyed);
     }
 
     /** Puts a file of only the rows that changed into the previous file, in one request. */

@@ -25,6 +25,11 @@ record Bookmark(Path file) {
         return new Bookmark(STATE.fileFor(request + build()));
     }
 
+    /** For a request that is known by its key alone. */
+    static Bookmark ofKey(String key) {
+        return new Bookmark(STATE.fileFor(key));
+    }
+
     /**
      * Another build may cut the file elsewhere, and the rows between its cuts and the saved parts' would be in no part.
      * Images and packages may give all builds the same path and times. The jars' manifests name the libraries' versions.

@@ -1,5 +1,6 @@
 package almanac.cli.upload;
 
+import almanac.client.AlmanacClientException;
 import almanac.client.Upload;
 import almanac.client.UploadResult;
 import java.io.IOException;
@@ -17,5 +18,13 @@ interface InParts {
     default UploadResult commit(Upload upload, int parts) throws IOException, InterruptedException {
         upload.startCommit(parts);
         return await(upload);
+    }
+
+    static void discard(Upload unwanted) {
+        try {
+            unwanted.abort();
+        } catch (AlmanacClientException _) {
+            // The cluster aborts it in time.
+        }
     }
 }

@@ -73,6 +73,10 @@ final class Transfer implements InParts {
         return options.merge ? table.openMerge(given) : table.openUpload(given);
     }
 
+    void fixBaseOfComparison(String idempotencyKey) {
+        var _ = table.beginReplace(optionsOfParts(idempotencyKey));
+    }
+
     /** Commits the file without sending it, if it was also the table's last, in the same parts. */
     Optional<UploadResult> unlessSent(String idempotencyKey) throws IOException {
         progress.show(() -> "Comparing with the table's last file");

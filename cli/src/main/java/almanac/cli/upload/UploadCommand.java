@@ -24,6 +24,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -112,7 +114,7 @@ public final class UploadCommand extends TableCommand {
         }
         try (Progress progress = new Progress(quiet, () -> "Reading " + count(files.size(), "file"))) {
             ManyFiles many = new ManyFiles(table, files, options, parallel, progress);
-            return fromFile(table, many, bookmarkOf(table, many.identity()), /* hasOpened= */ false);
+            return fromFile(table, many, bookmarkOf(table, many.identity()), /* comparable= */ null);
         }
     }
 
@@ -143,65 +145,10 @@ public final class UploadCommand extends TableCommand {
             if (whole || source.sizeBytes() <= pace.partBytes() || source.format() != FileFormat.CSV) {
                 return inOneRequest(table, transfer);
             }
-            Bookmark bookmark = bookmarkOf(table, identity.get());
-            // An interrupted run may have committed it already.
-            boolean compares = bookmark.key().isEmpty() && !options.merge && !options.asEdits;
-            Optional<UploadResult> unsent = compares
-                    ? unlessSent(table, transfer, bookmarkOf(table, List.of(identity.get(), "unsent")))
-                    : Optional.empty();
-            if (unsent.isPresent()) {
-                output.remark("This is the table's last file again, so it was not sent.");
-                return unsent.get();
-            }
-            return fromFile(table, transfer, bookmark, /* hasOpened= */ compares);
+            boolean compares = !options.merge && !options.asEdits;
+            return fromFile(table, transfer, bookmarkOf(table, identity.get()), compares ? transfer : null);
         } catch (Failure | AlmanacClientException thrown) {
             throw naming(source, Failure.explain(thrown).orElseThrow());
-        }
-    }
-
-    /** Commits the file by its digest if it can. The bookmark lets the next run learn the outcome of that. */
-    private Optional<UploadResult> unlessSent(Table table, Transfer transfer, Bookmark bookmark) throws IOException {
-        Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
-        Exit ifCutOff = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
-        Upload fallback = null;
-        try {
-            // The comparison reads the file, so the base for sending it is fixed first.
-            fallback = transfer.open(idempotencyKey.value());
-            ifCutOff = Exit.OUTCOME_UNKNOWN;
-            Optional<UploadResult> result = earlierKey.isEmpty() || options.dryRun
-                    ? Optional.empty()
-                    : transfer.unlessSent(earlierKey.get()).filter(earlier -> isLatestUpload(table, earlier));
-            if (result.isEmpty()) {
-                result =
-                        transfer.unlessSent(remember(bookmark, UUID.randomUUID().toString()));
-            }
-            bookmark.remove();
-            if (result.isEmpty()) {
-                fallback = null;
-            }
-            return result;
-        } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            throw cutOff(ifCutOff, cutOff, SAME_COMMAND);
-        } catch (RefusedException refused) {
-            forgetUnlessDenied(bookmark, Exit.of(refused));
-            throw refused;
-        } finally {
-            Optional.ofNullable(fallback).ifPresent(UploadCommand::discard);
-        }
-    }
-
-    /** The refusal of a token says nothing of an upload that was begun with it. */
-    private static void forgetUnlessDenied(Bookmark bookmark, Exit exit) {
-        if (exit != Exit.DENIED) {
-            bookmark.remove();
-        }
-    }
-
-    private static void discard(Upload unwanted) {
-        try {
-            unwanted.abort();
-        } catch (AlmanacClientException _) {
-            // The cluster aborts it in time.
         }
     }
 
@@ -219,52 +166,69 @@ public final class UploadCommand extends TableCommand {
         return result;
     }
 
-    /** @param hasOpened whether this run has an upload under its own key already */
-    private UploadResult fromFile(Table table, InParts transfer, Bookmark bookmark, boolean hasOpened)
+    /** The bookmark is saved before the base is fixed, and stays until there is an outcome. */
+    private UploadResult fromFile(Table table, InParts transfer, Bookmark bookmark, @Nullable Transfer comparable)
             throws IOException, InterruptedException {
         Optional<String> earlierKey = restart ? Optional.empty() : bookmark.key();
-        Exit ifCutOff = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
+        Exit beforeCommit = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
+        Exit ifCutOff = beforeCommit;
+        Function<String, Comparison> open = key -> new Comparison(comparable, transfer.open(key), key);
         try {
-            Upload upload = earlierKey
-                    .map(transfer::open)
-                    .filter(earlier -> stillCounts(table, earlier))
-                    .orElseGet(() -> transfer.open(remember(bookmark, idempotencyKey.value())));
-            if (hasOpened && earlierKey.isPresent()) {
-                // Another run of the same command has begun meanwhile, and this one may have joined it.
-                Upload own = transfer.open(idempotencyKey.value());
-                if (!own.id().equals(upload.id())) {
-                    discard(own);
-                }
+            Comparison comparison = earlierKey.map(open).orElse(null);
+            Optional<UploadResult> unsent = comparison == null ? Optional.empty() : comparison.resume();
+            if (comparison == null || !stillCounts(table, comparison.upload(), unsent)) {
+                comparison = open.apply(remember(bookmark, idempotencyKey.value()));
+                ifCutOff = Exit.OUTCOME_UNKNOWN;
+                unsent = comparison.begin();
+                ifCutOff = beforeCommit;
             }
-            UploadStatus status = upload.status();
+            if (unsent.isPresent()) {
+                output.remark("This is the table's last file again, so it was not sent.");
+                bookmark.remove();
+                return unsent.get();
+            }
+            Upload upload = comparison.upload();
             UploadResult result;
-            if (status.state().equals("open")) {
-                if (!status.parts().isEmpty()) {
-                    output.remark("Resuming upload " + upload.id() + ", which has "
-                            + count(status.parts().size(), "part") + ".");
-                }
-                OptionalInt parts = sendUnlessClosed(transfer, upload, Set.copyOf(status.parts()));
+            try {
+                OptionalInt parts = sendRest(transfer, upload);
                 ifCutOff = Exit.OUTCOME_UNKNOWN;
                 result = parts.isPresent() ? transfer.commit(upload, parts.getAsInt()) : transfer.await(upload);
-            } else {
-                output.remark(
-                        "An interrupted run had sent the whole file, as upload " + upload.id() + ". Its outcome:");
-                result = transfer.await(upload);
+            } catch (Failure | RefusedException refused) {
+                // Another run may have committed the file by its digest meanwhile.
+                ifCutOff = Exit.OUTCOME_UNKNOWN;
+                result = comparison.resume().orElseThrow(() -> refused);
             }
             bookmark.remove();
             return result;
         } catch (OutcomeUnknownException | UnavailableException cutOff) {
             throw cutOff(ifCutOff, cutOff, SAME_COMMAND);
         } catch (Failure | AlmanacClientException refused) {
-            forgetUnlessDenied(bookmark, Failure.explain(refused).orElseThrow().exit());
+            // The refusal of a token says nothing of an upload that was begun with it.
+            if (Failure.explain(refused).orElseThrow().exit() != Exit.DENIED) {
+                bookmark.remove();
+            }
             throw refused;
         }
     }
 
+    /** Returns how many parts there are, unless the upload is closed already. */
+    private OptionalInt sendRest(InParts transfer, Upload upload) throws IOException, InterruptedException {
+        UploadStatus status = upload.status();
+        if (!status.state().equals("open")) {
+            output.remark("An interrupted run had sent the whole file, as upload " + upload.id() + ". Its outcome:");
+            return OptionalInt.empty();
+        }
+        if (!status.parts().isEmpty()) {
+            output.remark("Resuming upload " + upload.id() + ", which has "
+                    + count(status.parts().size(), "part") + ".");
+        }
+        return sendUnlessClosed(transfer, upload, Set.copyOf(status.parts()));
+    }
+
     /** An interrupted run's outcome stands for this run's only while it says what the table holds. */
-    private boolean stillCounts(Table table, Upload earlier) {
+    private boolean stillCounts(Table table, Upload earlier, Optional<UploadResult> unsent) {
         UploadStatus status = earlier.status();
-        Optional<UploadResult> result = status.result();
+        Optional<UploadResult> result = unsent.or(status::result);
         if (result.isEmpty()) {
             return !status.state().equals("aborted");
         }
@@ -315,7 +279,7 @@ public final class UploadCommand extends TableCommand {
         if (upload != null && source.format() == FileFormat.CSV) {
             return pipeInParts(table, transfer, upload);
         }
-        Optional.ofNullable(upload).ifPresent(UploadCommand::discard);
+        Optional.ofNullable(upload).ifPresent(InParts::discard);
         return inOneRequest(table, transfer);
     }
 
@@ -361,7 +325,7 @@ public final class UploadCommand extends TableCommand {
             return transfer.sendParts(upload, part -> !durable.contains(part));
         } catch (Failure flaw) {
             if (!saysClosed(flaw)) {
-                discard(upload);
+                InParts.discard(upload);
             }
             throw flaw;
         }
