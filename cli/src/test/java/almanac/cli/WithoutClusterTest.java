@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,21 @@ class WithoutClusterTest {
     @ValueSource(strings = {"upload acme/t ''", "tenant create acme --dir="})
     void anEmptyPathIsNotTheCurrentFolder(String command) throws Exception {
         assertThat(almanac.run(command).expect(Exit.USAGE).err()).contains("the path is empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALMANAC_DIR", "ALMANAC_CA_FILE"})
+    void anEmptyVariableCountsAsUnset(String variable) throws Exception {
+        almanac.start(Map.of(variable, ""), "delete acme/t a").finish().expect(Exit.UNAVAILABLE);
+    }
+
+    @Test
+    void javasWarningsStayOutOfTheOutput() throws Exception {
+        Installation.Result result = almanac.start(Map.of("ALMANAC_CLI_JAVA_OPTIONS", "-Xlog:jni+cds"), "--version")
+                .finish();
+
+        assertThat(result.out()).startsWith("almanac ").hasLineCount(1);
+        assertThat(result.err()).contains("[warning]");
     }
 
     @Test

@@ -48,6 +48,8 @@ public final class LocalTables {
         private final RowSet set;
         private @Nullable TableView view;
         private boolean isDamaged;
+        private boolean isClosed;
+        private int computing;
 
         private Local(RowSet set) {
             this.set = set;
@@ -59,10 +61,17 @@ public final class LocalTables {
 
         /** Runs work on its view on another thread. Damage fails it in a way that is worth trying again. */
         public <T> T compute(Supplier<T> work) {
+            if (isClosed) {
+                throw ErrorCode.UNAVAILABLE.because("The work on the table was given up. Try again.");
+            }
+            computing++;
             try {
                 return scheduler.await(scheduler.compute(work));
             } catch (CorruptFileException e) {
                 throw damaged();
+            } finally {
+                computing--;
+                releaseIfUnused();
             }
         }
 
@@ -78,8 +87,17 @@ public final class LocalTables {
             sets.keep(set, millis);
         }
 
+        /** The files stay open for the work that is under way. */
         @Override
         public void close() {
+            isClosed = true;
+            releaseIfUnused();
+        }
+
+        private void releaseIfUnused() {
+            if (!isClosed || computing > 0) {
+                return;
+            }
             if (isDamaged) {
                 onDamage.accept(Set.copyOf(held.keySet()), set);
             }
