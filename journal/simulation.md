@@ -65,3 +65,11 @@ The last fix was followed by only a short run. Why the gaps showed in the last r
 Seed 608,162 failed because its own reader was still taking an export, a piece a second, when the 75 s for records ran out. The pin was right, and the check
 was wrong. Past that time it now excuses one pin for each export, until 2 s after its last piece. A first rewrite also cut the 75 s short for
 other pins, and failed six sound seeds.
+
+## Seeds 220000 to 221199
+
+A model played them on 99f2d826, with and without purges: 2,400 stories, of which two failed.
+
+- 220333 found [a scan that read released files](bugs/scan-reads-released-files.md).
+- 220072 with purges used up the 10 million events that a story may have, after 25 s of its time. Its runs are split into hundreds of tiny files, and its clients were still being answered.
+  With 80 million, tried once and not committed, the story ended and passed its checks. So it is long, and doesn't hang. The limit is unchanged.
