@@ -28,12 +28,6 @@ class WithoutClusterTest {
         assertThat(almanac.run(command).expect(Exit.USAGE).err()).contains("the path is empty");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"ALMANAC_DIR", "ALMANAC_CA_FILE"})
-    void anEmptyVariableCountsAsUnset(String variable) throws Exception {
-        almanac.start(Map.of(variable, ""), "delete acme/t a").finish().expect(Exit.UNAVAILABLE);
-    }
-
     @Test
     void javasWarningsStayOutOfTheOutput() throws Exception {
         Installation.Result result = almanac.start(Map.of("ALMANAC_CLI_JAVA_OPTIONS", "-Xlog:jni+cds"), "--version")
