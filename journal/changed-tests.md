@@ -15,3 +15,6 @@ A model that had written none of these changes checked whether each test is as s
 | The page's tests | As strict, by reading. Steps were added for the page's new questions and for Find keeping its text. One test wanted an export taken for one without a question, which was the bug: its checks of the stored rows stay |
 | `FrozenFormatsTest` | As strict for both archives of 0.1.0, which have none of the fields that may now vary, and none of the exempt files. In the newest, those are an age, version numbers after a recovery, and two files of an open upload. Its writer lost no quoted line break |
 | `UploadTest.aKeyRepeatedInAnotherPartNamesTheFilesOwnLines` | Was looser, and is mended: it had lost all line breaks, and now has 70 before the repeated key, spread over the parts. A part keeps the lines of only 32 such rows, so the first form couldn't pass. docs/csv.md said thousands, which holds only for one request, and now says so |
+| `ErasedBytesTest.fileThatAPurgeKeptIsSparedWhileItsOwnTableCannotBeRead` | As strict about the kept file, by reading, and weaker in one respect. It wanted the erasure to end while the table was unreadable, and now wants that only after a drop, since purged files may still be there |
+| `StoreRemovalTest.leavingNodeMayDie`, `ChangingListTest` | Right for the rule that only `--lost` gives a leaver up, by reading. The second gained the assertion that the reader asked for |
+| `HandEditsTest.removedRowConflictsWithALaterPutOfTheSameValues` | Right. Its last lines demanded the bug try24-1 |

@@ -21,7 +21,7 @@ It reads the versions just before the uploads, where a clear still shows, and a 
 
 ## Cost
 
-None.
+It brought [another needless conflict](as-edits-against-an-ended-edit.md).
 
 ## Test
 

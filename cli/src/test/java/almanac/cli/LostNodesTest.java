@@ -9,6 +9,8 @@ import almanac.server.pointer.PointerService;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostNodesTest {
     @Test
@@ -53,17 +55,25 @@ class LostNodesTest {
         }
     }
 
-    @Test
-    void storeNodeIsNotRemovedIfTheRestartsWouldFindOneCopy(@TempDir Path home) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storeNodeIsNotRemovedIfTheRestartsWouldFindOneCopy(boolean hasDrainedNode, @TempDir Path home)
+            throws Exception {
         Installation almanac = Installation.in(home);
         almanac.ok("cluster init --dir data --port " + Ports.findFree()
-                + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=store,serve 127.0.0.1=store 127.0.0.1=store");
+                + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=store,serve 127.0.0.1=store 127.0.0.1=store"
+                + (hasDrainedNode ? ",serve" : ""));
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
         PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
         try {
             ServingNodes.startWithATable(almanac, cluster);
+            if (hasDrainedNode) {
+                almanac.ok("cluster drain --dir data node-3");
+            }
 
             assertThat(almanac.run("cluster remove --dir data node-2").err()).contains("acme/t has only one copy");
+            assertThat(LocalCluster.open(cluster.config().folder()).config().nodes())
+                    .hasSize(4);
         } finally {
             cluster.killAll();
         }

@@ -10,6 +10,7 @@ import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Membership;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
+import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
@@ -65,6 +66,18 @@ class ServingChangesTest {
         assertThat(cluster.process("node-1")).contains(first);
         almanac.ok("cluster restart --changed --force --dir data");
         assertThat(first.isAlive()).isFalse();
+    }
+
+    @Test
+    @KnownBug("try28-4")
+    void newSettingDoesNotRestartTheOnlyServingNode() throws Exception {
+        almanac.ok("cluster remove --dir data serve-2");
+        ProcessHandle only = cluster.process("serve-1").orElseThrow();
+        changeASetting();
+
+        almanac.run("cluster restart --changed --dir data");
+
+        assertThat(only.isAlive()).as("the only serving node runs on").isTrue();
     }
 
     @Test

@@ -112,7 +112,8 @@ final class Rollout {
 
     /** Refuses a restart during which some table would have no copy. */
     void requireLookupsSurvive() {
-        refuse(placement -> placement.holders().size() < 2 || count(Role.SERVE) < 2);
+        boolean hasOneTaker = !force && takersOfCopies().size() < 2;
+        refuse(placement -> placement.holders().size() < 2 || hasOneTaker);
     }
 
     /** Such a node never becomes safe to stop. Call it once the nodes are ready, since it reads the map. */
@@ -121,16 +122,20 @@ final class Rollout {
                 .filter(node -> node.has(Role.SERVE) && !isNeverSafe(node))
                 .map(NodeConfig::id)
                 .collect(Collectors.toSet());
-        if (!awaited.isEmpty()) {
-            Set<String> drained = draining.get();
-            List<String> takers = nodes.stream()
-                    .filter(node -> node.has(Role.SERVE) && !drained.contains(node.id()))
-                    .map(NodeConfig::id)
-                    .toList();
+        if (!force && !awaited.isEmpty()) {
+            List<String> takers = takersOfCopies();
             refuse(placement -> (placement.copies() == 1 || placement.holders().containsAll(takers))
                     && placement.holders().size() == 1
                     && awaited.containsAll(placement.holders()));
         }
+    }
+
+    private List<String> takersOfCopies() {
+        Set<String> drained = draining.get();
+        return nodes.stream()
+                .filter(node -> node.has(Role.SERVE) && !drained.contains(node.id()))
+                .map(NodeConfig::id)
+                .toList();
     }
 
     private void refuse(Predicate<Placement> isExposed) {

@@ -152,7 +152,7 @@ public final class HandEditing {
         long version = table.version() + 1;
         Row file = Row.decode(stored, columns.size());
         Entry entry = held == null ? Entry.clear(0, columns.size()) : held.entry(columns.size(), file);
-        edited.add(entry, cell -> cell);
+        edited.add(entry, cell -> cell, version);
         Row row = entry.over(file);
         List<String> now = row == null ? null : row.texts();
         List<String> before = inColumns(cellsOf(change.before()), null);

@@ -44,18 +44,20 @@ final class LaterEdits {
          * Takes the key's entries oldest first. A put, deletion or clear ends the edits before it.
          *
          * @param positions gives each of the entry's cells its position in the table, or -1
+         * @param until the last version whose edits count
          */
-        void add(Entry entry, IntUnaryOperator positions) {
+        void add(Entry entry, IntUnaryOperator positions, long until) {
             if (entry.rowEditedAt() > newest) {
                 presences.clear();
                 cells.clear();
             }
             newest = Math.max(newest, entry.version());
-            if (entry.rowEditedAt() > since) {
+            if (entry.rowEditedAt() > since && entry.rowEditedAt() <= until) {
                 presences.add(entry.presence());
             }
             for (int cell = 0; cell < entry.cellVersions().length; cell++) {
-                if (entry.cellVersions()[cell] > since && positions.applyAsInt(cell) >= 0) {
+                long version = entry.cellVersions()[cell];
+                if (version > since && version <= until && positions.applyAsInt(cell) >= 0) {
                     cells.set(positions.applyAsInt(cell));
                 }
             }
@@ -84,10 +86,11 @@ final class LaterEdits {
     Map<Key, Places> ofEarlierUploads(LayerReader reader, List<Key> keys, Lane lane) {
         Map<Key, Places> found = new HashMap<>();
         keys.forEach(key -> found.put(key, new Places()));
-        for (Base upload : uploads.reversed().stream().skip(1).toList()) {
+        for (int index = uploads.size() - 2; index >= 0; index--) {
+            long previous = uploads.get(index + 1).version();
             try {
-                history.reading(name, upload.version() - 1, then -> {
-                    add(then, reader.find(Run.layers(then.snapshot().edits()), keys, lane), found);
+                history.reading(name, uploads.get(index).version() - 1, then -> {
+                    add(then, previous, reader.find(Run.layers(then.snapshot().edits()), keys, lane), found);
                     return true;
                 });
             } catch (AlmanacException e) {
@@ -102,7 +105,7 @@ final class LaterEdits {
         return found;
     }
 
-    private void add(Table then, Map<Key, Value> held, Map<Key, Places> found) {
+    private void add(Table then, long until, Map<Key, Value> held, Map<Key, Places> found) {
         List<String> columns = table.schema().cellNames();
         int[] positions = then.schema().cellNames().stream()
                 .mapToInt(column -> Schema.indexOf(columns, column))
@@ -110,7 +113,7 @@ final class LaterEdits {
         found.forEach((key, places) -> {
             Value value = held.get(key);
             if (value != null) {
-                places.add(value.entry(positions.length, null), cell -> positions[cell]);
+                places.add(value.entry(positions.length, null), cell -> positions[cell], until);
             }
         });
     }

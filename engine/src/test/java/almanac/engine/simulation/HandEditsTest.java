@@ -13,7 +13,9 @@ import almanac.engine.commit.Edit;
 import almanac.engine.history.Reads;
 import almanac.engine.upload.UploadResult;
 import almanac.format.FileChanges;
+import almanac.reference.KnownBug;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,6 +212,46 @@ class HandEditsTest {
             scene.replace(asEdits, "id,a,b", "k1,mine,1", "k2,2,2", "k3,3,3", "k4,4,4");
 
             assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,1", "k2,2,2", "k3,3,3", "k4,4,4");
+        });
+    }
+
+    @Test
+    void editThatItsFirstUploadOverwroteIsNoConflict() {
+        assertIsSavedAfter(scene -> {
+            scene.replace("", FILE);
+            scene.patch("k1", "a=theirs");
+            scene.replace("overwrite_edits=true", FILE);
+        });
+    }
+
+    @Test
+    @KnownBug("try28-1")
+    void editThatItsSecondUploadOverwroteIsNoConflict() {
+        assertIsSavedAfter(scene -> {
+            scene.patch("k1", "a=theirs");
+            scene.replace("", FILE);
+            scene.replace("overwrite_edits=true", FILE);
+        });
+    }
+
+    @Test
+    @KnownBug("try28-2")
+    void rowThatAnUploadTookOutComesBackThoughItsKeyWasCleared() {
+        assertIsSavedAfter(scene -> {
+            scene.replace("", "id,a,b", "k2,2,2", "k3,3,3");
+            scene.put("k1", "a=theirs");
+            scene.send(scene.edit(Scene.TABLE, Edit.Op.CLEAR, "k1"));
+        });
+    }
+
+    private static void assertIsSavedAfter(Consumer<Scene> laterWrites) {
+        Scene.nightly(scene -> {
+            String asEdits = "mode=edits&base=" + scene.replace("", FILE).version();
+            laterWrites.accept(scene);
+
+            scene.replace(asEdits, "id,a,b", "k1,mine,1", "k2,2,2", "k3,3,3");
+
+            assertThat(scene.rows()).containsExactlyInAnyOrder("k1,mine,1", "k2,2,2", "k3,3,3");
         });
     }
 
