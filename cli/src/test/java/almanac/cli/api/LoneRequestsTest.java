@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Ports;
+import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -122,6 +124,66 @@ class LoneRequestsTest {
             }
         } finally {
             nodes.killAll();
+        }
+    }
+
+    @Test
+    void whatRefusedConnectionsStillSendTakesNoRoomFromOtherTenants(@TempDir Path folder) throws Exception {
+        String part = "x".repeat(100_000);
+        otherTenantIsAnsweredBesideALargeUnreadReply(folder, 100, wire -> {
+            assertThat(wire.send("*2\r\n$4\r\nECHO\r\n$1000000\r\n" + part).line())
+                    .startsWith("-TOO_MANY_REQUESTS");
+            wire.send(part);
+        });
+    }
+
+    @Test
+    @KnownBug("resp3-1")
+    void idleConnectionsLeaveRoomForOtherTenants(@TempDir Path folder) throws Exception {
+        otherTenantIsAnsweredBesideALargeUnreadReply(folder, 600, _ -> {});
+    }
+
+    private interface Client {
+        void use(Wire wire) throws IOException;
+    }
+
+    /** The reply nearly fills the budget, and then its tenant opens so many more connections. */
+    private static void otherTenantIsAnsweredBesideALargeUnreadReply(Path folder, int connections, Client client)
+            throws Exception {
+        LocalCluster nodes = withSmallBudgets(folder);
+        List<Wire> wires = new ArrayList<>();
+        try {
+            nodes.up();
+            Http committer = admin(nodes, "commit-1");
+            long version = tableOfOneLargeRow(committer, "acme");
+            String row = "/v1/tenants/other/tables/t/rows/0?min_version=" + tableOfOneLargeRow(committer, "other");
+            Http other = admin(nodes, "serve-1").as(readToken(committer, "other"));
+            other.get(row).ok();
+            NodeConfig server = nodes.config().node("serve-1");
+            String auth = "AUTH " + readToken(committer, "acme") + "\r\n";
+
+            while (wires.size() <= connections) {
+                Wire wire = new Wire(server.host(), server.respPort());
+                wires.add(wire);
+                assertThat(wire.send(auth).line()).isEqualTo("+OK");
+                if (wires.size() == 1) {
+                    assertThat(wire.send(lookup(version, keys(295, 0))).line()).startsWith("*");
+                    // Meanwhile the socket fills.
+                    Thread.sleep(2000);
+                } else {
+                    client.use(wire);
+                }
+            }
+            // Connections are counted ten times a second.
+            for (int round = 0; round < 30; round++) {
+                Thread.sleep(100);
+                other.get(row).ok();
+            }
+        } finally {
+            nodes.killAll();
+            for (Wire wire : wires) {
+                wire.close();
+            }
         }
     }
 

@@ -43,7 +43,12 @@ public final class IdleConnections implements AutoCloseable {
 
     /** {@code isIdle} is asked on another thread, where it may be out of date, and again on the channel's before it is closed. */
     public void watch(Channel channel, BooleanSupplier isIdle) {
-        Connection connection = new Connection(channel, isIdle);
+        watch(channel, isIdle, () -> true);
+    }
+
+    /** For a connection that may come to throw away what it reads. {@code keepsInput} is asked on another thread too. */
+    public void watch(Channel channel, BooleanSupplier isIdle, BooleanSupplier keepsInput) {
+        Connection connection = new Connection(channel, isIdle, keepsInput);
         channel.pipeline().addFirst(connection);
         connections.add(connection);
         channel.closeFuture().addListener(_ -> connections.remove(connection));
@@ -59,8 +64,7 @@ public final class IdleConnections implements AutoCloseable {
         sweeps++;
         List<Idle> idle = connections.stream()
                 .filter(connection -> connection.isIdle.getAsBoolean())
-                .map(connection ->
-                        new Idle(connection, connection.answeredAtSweep, CONNECTION_BYTES + connection.unansweredBytes))
+                .map(connection -> new Idle(connection, connection.answeredAtSweep, connection.heldBytes()))
                 .toList();
         long bytes = idle.stream().mapToLong(Idle::bytes).sum();
         long mostBytes = budget.bytes() / PART_OF_BUDGET;
@@ -81,12 +85,18 @@ public final class IdleConnections implements AutoCloseable {
     private final class Connection extends ChannelDuplexHandler {
         final Channel channel;
         final BooleanSupplier isIdle;
+        final BooleanSupplier keepsInput;
         long answeredAtSweep = sweeps;
         int unansweredBytes;
 
-        Connection(Channel channel, BooleanSupplier isIdle) {
+        Connection(Channel channel, BooleanSupplier isIdle, BooleanSupplier keepsInput) {
             this.channel = channel;
             this.isIdle = isIdle;
+            this.keepsInput = keepsInput;
+        }
+
+        int heldBytes() {
+            return CONNECTION_BYTES + (keepsInput.getAsBoolean() ? unansweredBytes : 0);
         }
 
         @Override

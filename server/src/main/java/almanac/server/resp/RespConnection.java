@@ -123,7 +123,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         try {
-            if (!ending) {
+            if (keepsInput()) {
                 arrivals.add(bytes.readableBytes(), turn.arrivalNanos());
                 parser.feed(bytes);
             }
@@ -225,6 +225,11 @@ final class RespConnection extends ChannelInboundHandlerAdapter {
     /** Whether the reply to a command may be written now. */
     boolean isKeepingUp() {
         return putOff.isEmpty() && replies.hasRoom();
+    }
+
+    /** One that is ending reads on, and throws that away. Another thread may get a late answer. */
+    boolean keepsInput() {
+        return !ending;
     }
 
     boolean isBulky() {

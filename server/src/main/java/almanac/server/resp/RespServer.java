@@ -70,15 +70,7 @@ public final class RespServer {
         Supplier<Deployable> server = () -> _ -> {
             Turn turn = new Turn(engine, metrics);
             return vertx.createNetServer(options)
-                    .connectHandler(socket -> {
-                        // A command is answered within seconds, so a connection that is in use is never the oldest.
-                        idle.watch(
-                                ((NetSocketInternal) socket)
-                                        .channelHandlerContext()
-                                        .channel(),
-                                () -> true);
-                        takeOver(socket, turn);
-                    })
+                    .connectHandler(socket -> takeOver(socket, turn, idle))
                     // A failed handshake is the client's to report.
                     .exceptionHandler(_ -> {})
                     .listen();
@@ -89,11 +81,12 @@ public final class RespServer {
     }
 
     /** The connection reads ahead of Vert.x's own handler, which would copy and queue each buffer. */
-    private void takeOver(NetSocket socket, Turn turn) {
-
+    private void takeOver(NetSocket socket, Turn turn, IdleConnections idle) {
         ChannelHandlerContext vertxHandler = ((NetSocketInternal) socket).channelHandlerContext();
         RespConnection connection =
                 new RespConnection(new Session(engine, turn.out, metrics), turn, vertxHandler.channel());
+        // A command is answered within seconds, so a connection that is in use is never the oldest.
+        idle.watch(vertxHandler.channel(), () -> true, connection::keepsInput);
         vertxHandler.pipeline().addBefore(vertxHandler.name(), "resp", connection);
     }
 }
