@@ -257,6 +257,57 @@ class UploadTest {
         }
     }
 
+    @Test
+    void rerunOfACommittedUploadKeepsALaterMerge() throws Exception {
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = inTwoParts(valve, "merged-since");
+            almanac.ok(upload);
+            killAt(valve, "DELETE /", upload);
+            Table table = cluster.client().table("acme/merged-since");
+            table.merge(Csv.of("sku,note\nk1,merged\n"));
+            table.patch("k2", Map.of("note", "later"));
+
+            assertThat(almanac.ok(upload).json().required("version").asLong()).isEqualTo(2);
+            assertThat(table.info().version()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void everyRunAtAFullQuotaIsRefused() throws Exception {
+        almanac.ok("tenant create full");
+        almanac.ok("tenant limits full --set tables=1");
+        almanac.write("first.csv", "k,v\na,1\n");
+        almanac.ok("upload full/first first.csv");
+        almanac.write("second.csv", FILE);
+
+        almanac.run("upload full/second second.csv --part-size 1").expect(Exit.REFUSED);
+        almanac.run("upload full/second second.csv --part-size 1").expect(Exit.REFUSED);
+    }
+
+    @Test
+    void pausedRunLearnsItsTwinsOutcomeAfterAMerge() throws Exception {
+        try (Valve valve = new Valve(cluster.nodes().config().node("build-1").url())) {
+            String upload = inTwoParts(valve, "overtaken") + " --timeout 600";
+            almanac.ok(upload);
+            CompletableFuture<Running> first = new CompletableFuture<>();
+            FutureTask<Integer> paused = new FutureTask<>(() -> {
+                valve.swallow("/last-file");
+                return signal(first.get(), "STOP");
+            });
+            valve.beforeTheNextComparison(paused);
+            first.complete(almanac.start(upload));
+            try {
+                Installation.await("the first run is paused", paused::isDone);
+                almanac.ok(upload);
+                cluster.client().table("acme/overtaken").merge(Csv.of("sku,note\nk1,merged\n"));
+            } finally {
+                signal(first.get(), "CONT");
+            }
+
+            first.get().finish().expect(Exit.OK);
+        }
+    }
+
     /** Writes a file that is just large enough to be known as a table's last, and returns the command that uploads it. */
     private String inTwoParts(Valve valve, String name) throws Exception {
         almanac.write(name + ".csv", FILE.substring(0, FILE.indexOf("k60000,")));

@@ -62,7 +62,11 @@ final class Comparison {
     private Optional<UploadResult> compare(Transfer file) throws IOException {
         try {
             Optional<UploadResult> result = file.unlessSent(key);
-            result.ifPresentOrElse(_ -> InParts.discard(upload), based::remove);
+            if (result.isPresent()) {
+                InParts.discard(upload);
+            } else if (!upload.status().state().equals("aborted")) {
+                based.remove();
+            }
             return result;
         } catch (Failure | RefusedException refused) {
             if (Failure.explain(refused).orElseThrow().exit() == Exit.DENIED) {

@@ -156,7 +156,9 @@ public final class UploadCommand extends TableCommand {
     private UploadResult inOneRequest(Table table, Transfer transfer) throws IOException {
         UploadResult result = transfer.inOneRequest(idempotencyKey.value());
         try {
-            if (idempotencyKey.given().isPresent() && !options.dryRun && !isLatestUpload(table, result)) {
+            if (idempotencyKey.given().isPresent()
+                    && !options.dryRun
+                    && LaterUploads.haveReplaced(table, result.version())) {
                 output.remark("This key committed the file as version " + result.version() + ", but the table was"
                         + " replaced or dropped since. To load the file again, use a new --idempotency-key.");
             }
@@ -173,8 +175,9 @@ public final class UploadCommand extends TableCommand {
         Exit beforeCommit = earlierKey.isPresent() ? Exit.OUTCOME_UNKNOWN : Exit.UNAVAILABLE;
         Exit ifCutOff = beforeCommit;
         Function<String, Comparison> open = key -> new Comparison(comparable, transfer.open(key), key);
+        Comparison comparison = null;
         try {
-            Comparison comparison = earlierKey.map(open).orElse(null);
+            comparison = earlierKey.map(open).orElse(null);
             Optional<UploadResult> unsent = comparison == null ? Optional.empty() : comparison.resume();
             if (comparison == null || !stillCounts(table, comparison.upload(), unsent)) {
                 comparison = open.apply(remember(bookmark, idempotencyKey.value()));
@@ -201,7 +204,11 @@ public final class UploadCommand extends TableCommand {
             bookmark.remove();
             return result;
         } catch (OutcomeUnknownException | UnavailableException cutOff) {
-            throw cutOff(ifCutOff, cutOff, SAME_COMMAND);
+            Failure failure = cutOff(ifCutOff, cutOff, SAME_COMMAND);
+            if (comparison == null && failure.exit() == Exit.REFUSED) {
+                bookmark.remove();
+            }
+            throw failure;
         } catch (Failure | AlmanacClientException refused) {
             // The refusal of a token says nothing of an upload that was begun with it.
             if (Failure.explain(refused).orElseThrow().exit() != Exit.DENIED) {
@@ -235,23 +242,12 @@ public final class UploadCommand extends TableCommand {
         if (options.dryRun) {
             return false;
         }
-        boolean latest = isLatestUpload(table, result.get());
+        boolean latest = !LaterUploads.haveReplaced(table, result.get().version());
         if (!latest) {
             output.remark("An interrupted run had committed this file as version "
                     + result.get().version() + ", but the table was replaced or dropped since. Uploading it again.");
         }
         return latest;
-    }
-
-    private static boolean isLatestUpload(Table table, UploadResult result) {
-        try {
-            return table.info().replacedAt() <= result.version();
-        } catch (RefusedException refused) {
-            if (!refused.code().equals("table_not_found")) {
-                throw refused;
-            }
-            return false;
-        }
     }
 
     private String remember(Bookmark bookmark, String key) {
