@@ -271,3 +271,49 @@ even for a table that was never dropped. Both are refused again. The rows of a t
 
 **The simulation's last check was wrong once.** Seed 810192, with keys that ignore case, failed on an unmerged tree: beside a slow export, it sampled the records while a committer renewed its claim.
 The second claim was there for one sample of 200 ms. It may now last a second, and any other record still fails at once.
+
+## The results that the docs gave for the preview
+
+Each run is `bin/check run --dir FOLDER` with these options, on 16 overloaded cores with heaps of 1 GB. An operator's command
+counts as a fault, and so does each fault made during one.
+
+| Options | Faults made | Faults | Requests | Promises broken |
+|---|---|---|---|---|
+| `--seed 801` | Builders killed, frozen and damaged, twice in mid-stream | 4 | 116,260 | None |
+| `--seed 802 --serving 5` | A flooding tenant, formatted pointer disks, a rolled-back store node | 3 | 76,776 | None |
+| `--seed 803 --layout combined` | In purges, tenants' deletions, a stream, an index and rebases | 8 | 128,067 | None |
+| `--seed 804 --layout zones` | A lost zone, frozen pointer nodes, a member started alone | 3 | 88,222 | None |
+| `--seed 805 --layout combined` | In a purge and a stream | 2 | 107,096 | None |
+| `--seed 806 --serving 4` | In streams, indexes, a rebase, a commit, purges and a tenant's deletion | 13 | 147,668 | `CATCH_UP` |
+| `--seed 807 --layout combined` | A recovery, formatted pointer disks; in a rebase, a purge and a fold | 5 | 113,128 | None |
+| `--seed 806 --serving 4`, after the fix | Of the same kinds as before | 7 | 101,031 | None |
+
+Two later runs broke no promise either: `--seed 901 --layout combined --kinds bad_sector`, with 12 bad sectors of which 4 were read; and `check-hosts` with
+six links cut for one role, where edits stalled for at most 1.5 s.
+
+In the sixth run a serving node ran out of memory, because RESP connections had closed while their lookups were being forwarded. No answer was wrong.
+`AbandonedWorkTest` holds the fix, which only the last run had. The [journal](checker.md#erasure-and-the-end-of-an-upload) has each run's `--kinds`.
+
+The runs in the table leave out TLS, S3, the network's faults and separate machines. Release 0.1.0 kept every promise under those, in 105 faults of
+`check-all` and 16 on seven machines, which included partitions, power losses that dropped unsynced writes, and destroyed machines.
+
+Stalls were timed before that release, on three machines, for 88 single faults. Edits typically stalled for under a second, and three times for longer
+than the target of 2 s: 3.2 s under loss and delay, and 2.1 and 3.3 s in one-way partitions. That is at this workload, not at
+peak load.
+
+Up to that release, about 1,450 faults were made, 301 of them on separate machines. None lost a write. The only wrong rows came from damage
+to a running copy's files, before copies checked each read. Two
+violations came with three nodes on 2 overloaded cores: one lookup was turned away during a planned stop, and one node
+was not safe to stop 3 minutes after a fault. Each has [a likely cause](failover.md#two-violations-on-two-cores), and neither was reproduced. The [journal](checker.md) has every run, what each
+found, and eight planted bugs with the checks that caught each.
+
+## `check-all` with seed 41
+
+A model ran it twice, and stopped it both times for lack of time.
+
+| Commit | Machine | Kept every promise | Broke one |
+|---|---|---|---|
+| d8024247 | A load of about 300 on 32 cores, beside testers | `erasures`, `hosts`, `s3-outages` | `faults` (`LOOKUPS_GO_ON`), `stops` (`PLANNED_STOPS`), `zones` (`ZONE_MAY_BE_LOST`). In `tls` a backup hung, which is fixed |
+| 1acc0c26 | A load of about 200, on 24 cores of its own, for 20 minutes | `zones`, `erasures` | `faults` (`LOOKUPS_GO_ON`) |
+
+In the second, each refusal that the report quotes came from the newly added node, within 4 s of the next fault's start, after 2.3 s. Overload is the likely cause of these and of the first run's, but that was not traced.
