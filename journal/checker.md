@@ -317,3 +317,4 @@ A model ran it twice, and stopped it both times for lack of time.
 | 1acc0c26 | A load of about 200, on 24 cores of its own, for 20 minutes | `zones`, `erasures` | `faults` (`LOOKUPS_GO_ON`) |
 
 In the second, each refusal that the report quotes came from the newly added node, within 4 s of the next fault's start, after 2.3 s. Overload is the likely cause of these and of the first run's, but that was not traced.
+On 46d9bd0a, at a load of about 50, one run with the options of `faults` and `--faults 3 --kinds replace_serve,stop,stop` broke no promise.

@@ -1,13 +1,16 @@
 # What the fixes cost the main job
 
 A model ran `bin/almanac bench replace --copies-dir /dev/shm --sample 20k` on 473963f and a9c1a09 in turn, three times each, on an idle machine with 32 cores. No answer was wrong.
-It did so again for two later commits. [docs/performance.md](../docs/performance.md#the-main-job) has the last runs.
+It did so again for three later commits. [docs/performance.md](../docs/performance.md#the-main-job) has the last runs.
 
 | Commit | Live, s | 473963f beside it | Outside the guards |
 |---|---|---|---|
 | a9c1a09 | 13.8, 13.6, 14.5 | 21.7, 11.6, 10.6 | One, with edits at 108 ms |
 | 881af296, on a contended host | 15.1, 13.6, 15.3 | 13.4, 13.1, and one that hit the time limit | Two |
 | b00159a0, with the workspace's leases | 14.0, 13.8, 13.7 | 20.9, 11.9, 10.6 | None |
+| 46d9bd0a | 14.1, 13.8, 13.4 | 22.8, 11.0, 10.6 | Two: lookups at 5.09 ms, and edits at 124 ms |
+
+A try at 1acc0c26 gave no figure for either side. Its first two runs hit a limit of 200 s that was set too low, and the others ended without a result.
 
 The time before the last byte rose from about 8 s to 11.5. SHA-256 over the one stream is the likely cause, and escape analysis is now off too. Neither was timed alone, and nothing was tuned.
 
