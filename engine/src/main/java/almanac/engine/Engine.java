@@ -29,6 +29,7 @@ import almanac.engine.upkeep.Compactor;
 import almanac.engine.upkeep.StoreChange;
 import almanac.engine.upkeep.TenantRemoval;
 import almanac.engine.upload.Builders;
+import almanac.engine.upload.Folds;
 import almanac.engine.upload.PartUploads;
 import almanac.engine.upload.Purges;
 import almanac.engine.upload.UploadLog;
@@ -60,6 +61,7 @@ public final class Engine {
     private final Reads reads;
     private final Lookups lookups;
     private final Compactor compactor;
+    private final Folds folds;
     private final Cleaner cleaner;
     private final TenantRemoval tenantRemoval;
     private final @Nullable Committer committer;
@@ -109,13 +111,14 @@ public final class Engine {
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
         writesInHand = new WritesInHand(node.scheduler(), node.members(), node.calls());
         UploadLog log = new UploadLog(node, writes, quotas, local, budget);
+        folds = new Folds(node, writes, log.workshop());
         builder = parser == null
                 ? null
                 : new Builder(
                         log,
                         new Uploads(node, log, history, parser),
                         new PartUploads(node, writes, log, parser, disk::isSound),
-                        new Purges(node, log));
+                        new Purges(node, log, folds));
     }
 
     private void reloadCopiesWith(Set<FileRef> damaged, RowSet rows) {
@@ -141,6 +144,7 @@ public final class Engine {
             }
             if (builder != null) {
                 builder.parts().start();
+                folds.start();
                 cleaner.start();
                 tenantRemoval.start(cleaner);
                 new Balancer(node, cleaner).start();

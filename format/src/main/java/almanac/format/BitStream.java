@@ -19,7 +19,7 @@ final class BitStream {
         int bits = 0;
         for (int index = 0; index < count; index++) {
             pending |= Long.compress(words[index], mask) << bits;
-            FileLayout.LONGS.set(target, at, pending);
+            LittleEndian.LONGS.set(target, at, pending);
             bits += width;
             at += bits >>> 3;
             pending >>>= bits & ~7;
@@ -31,7 +31,7 @@ final class BitStream {
     /** A number in the lowest bits, with others above it. The array must go on for eight bytes after the stream. */
     static long read(byte[] source, int start, int width, int index) {
         int bit = index * width;
-        return (long) FileLayout.LONGS.get(source, start + (bit >>> 3)) >>> (bit & 7);
+        return (long) LittleEndian.LONGS.get(source, start + (bit >>> 3)) >>> (bit & 7);
     }
 
     /** The mask of all numbers up to that. */

@@ -65,7 +65,7 @@ public final class Decoder {
     long span() {
         int length = count();
         position += length;
-        return KeyedFile.span(position - length, length);
+        return Span.of(position - length, length);
     }
 
     public <T> List<T> list(Function<Decoder, T> element) {

@@ -92,7 +92,7 @@ public final class Encoder {
 
     /** Eight bytes, the lowest first. */
     Encoder word(long value) {
-        FileLayout.LONGS.set(reserve(Long.BYTES).buffer, size, value);
+        LittleEndian.LONGS.set(reserve(Long.BYTES).buffer, size, value);
         return skip(Long.BYTES);
     }
 

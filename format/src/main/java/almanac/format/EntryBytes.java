@@ -53,7 +53,7 @@ public final class EntryBytes {
             }
         }
         long span = KeyedFile.varint(stored, stamps);
-        return KeyedFile.start(span) + KeyedFile.length(span);
+        return Span.start(span) + Span.length(span);
     }
 
     /**
@@ -148,7 +148,7 @@ public final class EntryBytes {
         boolean isPut = (shape & PLAIN) != 0 && places.presence == Entry.Presence.PRESENT;
         for (int cell = 0; cell < places.spans.length; cell++) {
             places.versions[cell] = isPut ? version : 0;
-            places.spans[cell] = isPut ? in.span() : KeyedFile.ABSENT;
+            places.spans[cell] = isPut ? in.span() : Span.ABSENT;
         }
         places.filled = isPut ? places.spans.length : 0;
         places.held = places.filled;
@@ -214,6 +214,6 @@ public final class EntryBytes {
     /** With its length. */
     private static int cellBytes(byte[] cells, int position) {
         long span = KeyedFile.varint(cells, position);
-        return KeyedFile.start(span) + KeyedFile.length(span) - position;
+        return Span.start(span) + Span.length(span) - position;
     }
 }

@@ -1,11 +1,10 @@
 package almanac.format;
 
+import static almanac.format.LittleEndian.INTS;
+import static almanac.format.LittleEndian.LONGS;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * Where things are in a keyed file, and how each piece is checked. It all follows from the file's reference, so a reader
@@ -32,10 +31,6 @@ public final class FileLayout {
     static final int HEADER_BYTES = 12;
     static final int INDEX_ENTRY_BYTES = 2 * Integer.BYTES;
     static final int TRAILER_BYTES = 4;
-    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** A lookup copies and checks a whole bucket, so buckets are counted by bytes and not by rows. */
     private static final int BUCKET_BYTES = 64;
@@ -129,7 +124,7 @@ public final class FileLayout {
     /** The span of the index that covers a range of hashes, with the offset at which its last bucket ends. */
     public long indexSpan(long firstHash, long lastHash) {
         int start = indexOffset(bucket(firstHash));
-        return KeyedFile.span(start, indexOffset(bucket(lastHash) + 1) + Integer.BYTES - start);
+        return Span.of(start, indexOffset(bucket(lastHash) + 1) + Integer.BYTES - start);
     }
 
     /** The span of the records that the bytes of an {@link #indexSpan} point to. */
@@ -141,7 +136,7 @@ public final class FileLayout {
         if (from < recordsOffset() || to < from || to > recordsEnd) {
             throw damage("an index entry");
         }
-        return KeyedFile.span(from, to - from);
+        return Span.of(from, to - from);
     }
 
     /** Checks the bytes of an {@link #indexSpan} and of its {@link #recordsSpan} against each other, and returns the latter. */
@@ -154,7 +149,7 @@ public final class FileLayout {
             if (to < from || to > records.length) {
                 throw damage("an index entry");
             }
-            checkBucket(KeyedFile.start(indexSpan) + entry, check, records, from, to - from);
+            checkBucket(Span.start(indexSpan) + entry, check, records, from, to - from);
             from = to;
         }
         return records;

@@ -35,7 +35,7 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
     public static FileRef seal(Encoder content) {
         byte[] file = Arrays.copyOf(content.array(), content.size() + FileLayout.TRAILER_BYTES);
         MemorySegment bytes = MemorySegment.ofArray(file);
-        bytes.set(FileLayout.INT, content.size(), crc(bytes));
+        bytes.set(LittleEndian.INT, content.size(), crc(bytes));
         return new FileRef(new Address.Inline(file), file.length, trailer(bytes), 0, 0);
     }
 
@@ -110,7 +110,7 @@ public record FileRef(Address address, int length, int checksum, int rows, int s
     }
 
     private static int trailer(MemorySegment file) {
-        return file.get(FileLayout.INT, file.byteSize() - FileLayout.TRAILER_BYTES);
+        return file.get(LittleEndian.INT, file.byteSize() - FileLayout.TRAILER_BYTES);
     }
 
     /** The CRC-32C of all but the trailer. */

@@ -10,7 +10,7 @@ final class Fingerprints {
     private Fingerprints() {}
 
     static byte[] of(byte[] array, long span) {
-        long print = HASH.of(array, KeyedFile.start(span), KeyedFile.length(span));
+        long print = HASH.of(array, Span.start(span), Span.length(span));
         return new byte[] {(byte) print, (byte) (print >> 8), (byte) (print >> 16), (byte) (print >> 24)};
     }
 
@@ -32,13 +32,13 @@ final class Fingerprints {
 
     /** The value may be {@code ABSENT}. An empty fingerprint matches any other. */
     static boolean match(byte[] prints, long printSpan, byte[] array, long span) {
-        if (span == KeyedFile.ABSENT) {
+        if (span == Span.ABSENT) {
             return false;
         }
-        if (KeyedFile.length(printSpan) == 0) {
+        if (Span.length(printSpan) == 0) {
             return true;
         }
         byte[] print = of(array, span);
-        return Places.same(prints, printSpan, print, KeyedFile.span(0, print.length));
+        return Places.same(prints, printSpan, print, Span.of(0, print.length));
     }
 }

@@ -31,9 +31,9 @@ final class Found {
 
     /** Moves a span that lies behind the cells to their end, and returns where it is then. */
     long keep(long span) {
-        int length = KeyedFile.length(span);
-        System.arraycopy(bytes, KeyedFile.start(span), bytes, size, length);
+        int length = Span.length(span);
+        System.arraycopy(bytes, Span.start(span), bytes, size, length);
         size += length;
-        return KeyedFile.span(size - length, length);
+        return Span.of(size - length, length);
     }
 }

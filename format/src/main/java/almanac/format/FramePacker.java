@@ -155,7 +155,7 @@ final class FramePacker {
             long first = word(model, offset);
             long mask = 0;
             for (int row = 0; row < count; row++) {
-                mask |= ((long) FileLayout.LONGS.get(records, starts[row] + offset) ^ first)
+                mask |= ((long) LittleEndian.LONGS.get(records, starts[row] + offset) ^ first)
                         & FrameForm.firstBytes(lengths[row] - offset);
             }
             if (Long.bitCount(mask) > BitStream.MAX_WIDTH) {
@@ -195,7 +195,8 @@ final class FramePacker {
     }
 
     private long word(int row, int offset) {
-        return (long) FileLayout.LONGS.get(records, starts[row] + offset) & FrameForm.firstBytes(lengths[row] - offset);
+        return (long) LittleEndian.LONGS.get(records, starts[row] + offset)
+                & FrameForm.firstBytes(lengths[row] - offset);
     }
 
     /** Numbers the distinct cells, and returns how many there are, or 0 if too many for a dictionary. */
@@ -252,8 +253,8 @@ final class FramePacker {
         }
         int header = out.size();
         int packed = compress(plain, at, zstd, out.skip(2 * Integer.BYTES));
-        FileLayout.INTS.set(out.array(), header, at);
-        FileLayout.INTS.set(out.array(), header + Integer.BYTES, packed);
+        LittleEndian.INTS.set(out.array(), header, at);
+        LittleEndian.INTS.set(out.array(), header + Integer.BYTES, packed);
     }
 
     private static int compress(byte[] plain, int length, ZstdCompressCtx zstd, Encoder out) {

@@ -92,8 +92,8 @@ final class FrameUnpacker implements AutoCloseable {
 
     private int number() {
         long span = KeyedFile.varint(source, position);
-        position = KeyedFile.start(span);
-        return KeyedFile.length(span);
+        position = Span.start(span);
+        return Span.length(span);
     }
 
     private void decompress(int packedBytes, byte[] target, int length) {
@@ -145,7 +145,7 @@ final class FrameUnpacker implements AutoCloseable {
         private void spreadBits() {
             position = firstStream;
             for (int word = 0; word < words; word++) {
-                long constant = (long) FileLayout.LONGS.get(source, firstMask + (2 * word + 1) * Long.BYTES);
+                long constant = (long) LittleEndian.LONGS.get(source, firstMask + (2 * word + 1) * Long.BYTES);
                 spread(stream(mask(word)), mask(word), constant, word * Long.BYTES);
             }
         }
@@ -169,7 +169,7 @@ final class FrameUnpacker implements AutoCloseable {
         }
 
         private long mask(int word) {
-            return (long) FileLayout.LONGS.get(source, firstMask + 2 * word * Long.BYTES);
+            return (long) LittleEndian.LONGS.get(source, firstMask + 2 * word * Long.BYTES);
         }
 
         private void readDictionary(int entries) {
@@ -186,8 +186,8 @@ final class FrameUnpacker implements AutoCloseable {
         }
 
         private void readText(int count, byte[] cellLengths, int[] cellStarts) {
-            int length = (int) FileLayout.INTS.get(source, position);
-            int packedBytes = (int) FileLayout.INTS.get(source, position + Integer.BYTES);
+            int length = (int) LittleEndian.INTS.get(source, position);
+            int packedBytes = (int) LittleEndian.INTS.get(source, position + Integer.BYTES);
             position += 2 * Integer.BYTES;
             text = text.length >= length + FrameForm.PADDING_BYTES
                     ? text
@@ -210,7 +210,7 @@ final class FrameUnpacker implements AutoCloseable {
 
         private void copyWords(int offset) {
             for (int row = 0; row < rows; row++) {
-                place(row, offset, (long) FileLayout.LONGS.get(text, starts[row] + offset));
+                place(row, offset, (long) LittleEndian.LONGS.get(text, starts[row] + offset));
             }
         }
 
@@ -225,7 +225,7 @@ final class FrameUnpacker implements AutoCloseable {
         private void place(int row, int offset, long word) {
             int at = places[row] + offset;
             long bytes = word & FrameForm.firstBytes(lengths[row] - offset);
-            FileLayout.LONGS.set(plain, at, (long) FileLayout.LONGS.get(plain, at) | bytes);
+            LittleEndian.LONGS.set(plain, at, (long) LittleEndian.LONGS.get(plain, at) | bytes);
         }
     }
 }

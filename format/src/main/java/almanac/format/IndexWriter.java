@@ -63,7 +63,7 @@ public final class IndexWriter {
         for (Slice partition : partitions) {
             byte[] list = index(partition);
             for (int line = 0, at = 0; line < layout.lines; line++, at += IndexLayout.LINE_BYTES) {
-                FileLayout.INTS.set(
+                LittleEndian.INTS.set(
                         lines, at + IndexLayout.CHECKED_BYTES, layout.check(partition.index(), line, lines, at));
             }
             output.write(lines, lines.length);
@@ -109,7 +109,7 @@ public final class IndexWriter {
 
     private void addPairs(long top, int count, long firstPosition) {
         for (int index = 0; index < count; index++) {
-            long pair = (long) FileLayout.LONGS.get(pairs, Long.BYTES * index);
+            long pair = (long) LittleEndian.LONGS.get(pairs, Long.BYTES * index);
             long known = top | (pair & RowHashes.HASH_MASK) >>> RowHashes.BUCKET_BITS;
             long position = firstPosition + (pair & ~RowHashes.HASH_MASK);
             int line = layout.line(known);
@@ -132,7 +132,7 @@ public final class IndexWriter {
         int slot = bytes[at + IndexLayout.CHECKED_BYTES]++;
         bytes[at + slot] = (byte) tag;
         int start = at + layout.positionEnd(slot) - layout.positionBytes;
-        FileLayout.INTS.set(bytes, start, (int) position);
+        LittleEndian.INTS.set(bytes, start, (int) position);
         if (layout.positionBytes > Integer.BYTES) {
             bytes[start + Integer.BYTES] = (byte) (position >>> Integer.SIZE);
         }
@@ -159,8 +159,8 @@ public final class IndexWriter {
         boolean leadsToOwnGroup = false;
         for (int at = line * IndexLayout.LINE_BYTES; ; at = after(at)) {
             int same = layout.matches(
-                    (long) FileLayout.LONGS.get(lines, at),
-                    (long) FileLayout.LONGS.get(lines, at + Long.BYTES),
+                    (long) LittleEndian.LONGS.get(lines, at),
+                    (long) LittleEndian.LONGS.get(lines, at + Long.BYTES),
                     IndexLayout.tag(known));
             for (; same != 0; same &= same - 1) {
                 long slotPosition = positionAt(at, Integer.numberOfTrailingZeros(same));
@@ -181,7 +181,7 @@ public final class IndexWriter {
     }
 
     private long positionAt(int at, int slot) {
-        return layout.position((long) FileLayout.LONGS.get(lines, at + layout.positionEnd(slot) - Long.BYTES));
+        return layout.position((long) LittleEndian.LONGS.get(lines, at + layout.positionEnd(slot) - Long.BYTES));
     }
 
     /** Null if the group has no row with these bits. */
@@ -215,8 +215,8 @@ public final class IndexWriter {
 
     private static byte[] sealed(Encoder out) {
         byte[] list = out.toBytes();
-        FileLayout.INTS.set(list, 0, list.length - 2 * Integer.BYTES);
-        FileLayout.INTS.set(list, Integer.BYTES, IndexedRows.checkOfDuplicates(list));
+        LittleEndian.INTS.set(list, 0, list.length - 2 * Integer.BYTES);
+        LittleEndian.INTS.set(list, Integer.BYTES, IndexedRows.checkOfDuplicates(list));
         return list;
     }
 }

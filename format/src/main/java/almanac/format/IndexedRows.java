@@ -50,7 +50,7 @@ public final class IndexedRows {
             offset += listBytes(file, offset);
         }
         byte[] list = file.asSlice(offset, listBytes(file, offset)).toArray(ValueLayout.JAVA_BYTE);
-        if ((int) FileLayout.INTS.get(list, Integer.BYTES) != checkOfDuplicates(list)) {
+        if ((int) LittleEndian.INTS.get(list, Integer.BYTES) != checkOfDuplicates(list)) {
             throw damage();
         }
         return Arrays.copyOfRange(list, 2 * Integer.BYTES, list.length);
@@ -92,23 +92,23 @@ public final class IndexedRows {
             for (int at = layout.line(hash); ; at = at + 1 == layout.lines ? 0 : at + 1) {
                 MemorySegment.copy(
                         lines, ValueLayout.JAVA_BYTE, layout.lineOffset(partition, at), line, 0, line.length);
-                if ((int) FileLayout.INTS.get(line, IndexLayout.CHECKED_BYTES)
+                if ((int) LittleEndian.INTS.get(line, IndexLayout.CHECKED_BYTES)
                         != layout.check(partition, at, line, 0)) {
                     throw damage();
                 }
                 int same = layout.matches(
-                        (long) FileLayout.LONGS.get(line, 0), (long) FileLayout.LONGS.get(line, Long.BYTES), tag);
+                        (long) LittleEndian.LONGS.get(line, 0), (long) LittleEndian.LONGS.get(line, Long.BYTES), tag);
                 for (; same != 0; same &= same - 1) {
                     int end = layout.positionEnd(Integer.numberOfTrailingZeros(same));
-                    long position = layout.position((long) FileLayout.LONGS.get(line, end - Long.BYTES));
+                    long position = layout.position((long) LittleEndian.LONGS.get(line, end - Long.BYTES));
                     int inFile = layout.fileOf(position);
                     long cells = inGroup(inFile, layout.offsetOf(position, inFile), keys, keyStart, keyLength, buffer);
-                    if (cells != KeyedFile.ABSENT) {
+                    if (cells != Span.ABSENT) {
                         return cells;
                     }
                 }
                 if (line[layout.slots - 1] == 0) {
-                    return KeyedFile.ABSENT;
+                    return Span.ABSENT;
                 }
             }
         }
@@ -138,7 +138,7 @@ public final class IndexedRows {
 
     private static long listBytes(MemorySegment file, long offset) {
         long bytes =
-                offset + Integer.BYTES > file.byteSize() ? -1 : 2L * Integer.BYTES + file.get(FileLayout.INT, offset);
+                offset + Integer.BYTES > file.byteSize() ? -1 : 2L * Integer.BYTES + file.get(LittleEndian.INT, offset);
         if (bytes < 2 * Integer.BYTES || offset + bytes > file.byteSize()) {
             throw damage();
         }

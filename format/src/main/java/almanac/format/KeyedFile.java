@@ -1,8 +1,8 @@
 package almanac.format;
 
-import static almanac.format.FileLayout.INT;
-import static almanac.format.FileLayout.LONG;
-import static almanac.format.FileLayout.LONGS;
+import static almanac.format.LittleEndian.INT;
+import static almanac.format.LittleEndian.LONG;
+import static almanac.format.LittleEndian.LONGS;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * for the bytes.
  */
 public final class KeyedFile {
-    /** What a search returns when the key isn't there. Otherwise it returns a span: see {@link #start}. */
-    public static final long ABSENT = -1;
-
     private final MemorySegment bytes;
     private final FileLayout layout;
 
@@ -45,15 +42,6 @@ public final class KeyedFile {
         return new KeyedFile(MemorySegment.ofArray(bytes));
     }
 
-    /** The offset of a span's first byte. */
-    public static int start(long span) {
-        return (int) (span >>> 32);
-    }
-
-    public static int length(long span) {
-        return (int) span;
-    }
-
     public MemorySegment bytes() {
         return bytes;
     }
@@ -76,7 +64,9 @@ public final class KeyedFile {
     /** The key's value among checked records. */
     public static byte @Nullable [] valueIn(byte[] records, byte[] key) {
         long span = search(records, 0, records.length, key, 0, key.length);
-        return span == ABSENT ? null : Arrays.copyOfRange(records, start(span), start(span) + length(span));
+        return span == Span.ABSENT
+                ? null
+                : Arrays.copyOfRange(records, Span.start(span), Span.start(span) + Span.length(span));
     }
 
     /** It has all of {@link FileLayout#filterMask} set if the file holds the key. Only for filtered files. */
@@ -96,7 +86,7 @@ public final class KeyedFile {
             for (int index = 0; index < keys; index++) {
                 int offset = own.filterOffset(own.filterSlot(hashes[index]));
                 long word = (long) LONGS.get(heap, offset);
-                own.checkWord(offset, word, (int) FileLayout.INTS.get(heap, offset + Long.BYTES));
+                own.checkWord(offset, word, (int) LittleEndian.INTS.get(heap, offset + Long.BYTES));
                 passed[count] = index;
                 count += passes(masks[index], word);
             }
@@ -128,28 +118,25 @@ public final class KeyedFile {
 
     void copyBucket(long hash, long bucketSpan, byte[] target, int position) {
         int entry = layout.indexOffset(layout.bucket(hash));
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start(bucketSpan), target, position, length(bucketSpan));
-        layout.checkBucket(entry, bytes.get(INT, entry + Integer.BYTES), target, position, length(bucketSpan));
+        MemorySegment.copy(
+                bytes, ValueLayout.JAVA_BYTE, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
+        layout.checkBucket(entry, bytes.get(INT, entry + Integer.BYTES), target, position, Span.length(bucketSpan));
     }
 
-    /** Searches the records between two offsets, and returns the span of the key's value or {@link #ABSENT}. */
+    /** Searches the records between two offsets, and returns the span of the key's value or {@link Span#ABSENT}. */
     static long search(byte[] records, int from, int to, byte[] key, int keyOffset, int keyLength) {
         int position = from;
         while (position < to) {
             long first = varint(records, position);
-            long second = varint(records, start(first));
-            int keyStart = start(second);
-            int valueStart = keyStart + length(first);
-            if (length(first) == keyLength && matches(records, keyStart, key, keyOffset, keyLength)) {
-                return span(valueStart, length(second));
+            long second = varint(records, Span.start(first));
+            int keyStart = Span.start(second);
+            int valueStart = keyStart + Span.length(first);
+            if (Span.length(first) == keyLength && matches(records, keyStart, key, keyOffset, keyLength)) {
+                return Span.of(valueStart, Span.length(second));
             }
-            position = valueStart + length(second);
+            position = valueStart + Span.length(second);
         }
-        return ABSENT;
-    }
-
-    static long span(int start, int length) {
-        return (long) start << 32 | length;
+        return Span.ABSENT;
     }
 
     /** Reads a length, and returns it as the span that starts right after it. */
@@ -160,7 +147,7 @@ public final class KeyedFile {
             next = source[position++];
             value |= (next & 0x7f) << shift;
         }
-        return span(position, value);
+        return Span.of(position, value);
     }
 
     static byte byteAt(MemorySegment source, int position) {
@@ -168,8 +155,8 @@ public final class KeyedFile {
     }
 
     private byte[] copy(long span) {
-        byte[] copy = new byte[length(span)];
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start(span), copy, 0, copy.length);
+        byte[] copy = new byte[Span.length(span)];
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, Span.start(span), copy, 0, copy.length);
         return copy;
     }
 

@@ -1,7 +1,7 @@
 package almanac.format;
 
-import static almanac.format.FileLayout.INTS;
-import static almanac.format.FileLayout.LONGS;
+import static almanac.format.LittleEndian.INTS;
+import static almanac.format.LittleEndian.LONGS;
 
 import java.lang.foreign.MemorySegment;
 

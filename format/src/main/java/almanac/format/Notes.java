@@ -74,9 +74,9 @@ public final class Notes {
 
         /** An empty value has nothing to erase. */
         void eraseBefore() {
-            if (before != null && !beforeIsErased && KeyedFile.length(beforeSpan) > 0) {
+            if (before != null && !beforeIsErased && Span.length(beforeSpan) > 0) {
                 byte[] print = Fingerprints.of(before, beforeSpan);
-                setBefore(print, KeyedFile.span(0, print.length), true);
+                setBefore(print, Span.of(0, print.length), true);
             }
         }
 
@@ -91,7 +91,7 @@ public final class Notes {
         /** The place has the value at that span, and the last file has it too if {@code agrees}. */
         Note presume(Presumptions presumed, int place, long itsVersion, boolean agrees, byte[] array, long span) {
             version = itsVersion;
-            agreedMillis = agrees && span != KeyedFile.ABSENT ? presumed.agreedMillis(itsVersion) : NO_AGREEMENT;
+            agreedMillis = agrees && span != Span.ABSENT ? presumed.agreedMillis(itsVersion) : NO_AGREEMENT;
             clash = !agrees && itsVersion <= presumed.clashesThrough(place);
             setBefore(agrees() ? array : null, span, false);
             return this;
@@ -203,8 +203,7 @@ public final class Notes {
         }
         if ((head & HAS_ERASED_ROW) != 0) {
             long row = in.span();
-            erasedRow.moveTo(
-                    Layer.Kind.BASE, stored.bytes, KeyedFile.start(row), KeyedFile.start(row) + KeyedFile.length(row));
+            erasedRow.moveTo(Layer.Kind.BASE, stored.bytes, Span.start(row), Span.start(row) + Span.length(row));
         }
         while (in.position() < stored.to) {
             int flags = in.count();
@@ -213,7 +212,7 @@ public final class Notes {
             note.clash = (flags & CLASH) != 0;
             note.agreedMillis = (flags & AGREED) != 0 ? in.number() : NO_AGREEMENT;
             int before = flags & (HAS_BEFORE | BEFORE_HAS_ROW);
-            long span = (flags & BEFORE_HAS_ROW) != 0 ? in.span() : KeyedFile.ABSENT;
+            long span = (flags & BEFORE_HAS_ROW) != 0 ? in.span() : Span.ABSENT;
             note.setBefore(before == 0 ? null : stored.bytes, span, before == BEFORE_IS_ERASED);
         }
         if ((head & FORMAT_2) == 0) {
@@ -225,7 +224,7 @@ public final class Notes {
     /** In format 1, a purge noted only that the deleted row had been there. */
     private void inferErasedRow() {
         Note row = of(ROW, deletedAt);
-        if (row != null && !row.agrees() && row.wasBefore(NONE.bytes, KeyedFile.span(0, 0))) {
+        if (row != null && !row.agrees() && row.wasBefore(NONE.bytes, Span.of(0, 0))) {
             byte[] unknown = Fingerprints.ofUnknownRow(notes.length + ROW);
             erasedRow.moveTo(Layer.Kind.BASE, unknown, 0, unknown.length);
         }
@@ -279,7 +278,7 @@ public final class Notes {
         void add(int place, Note note) {
             addToHead(0);
             byte[] before = note.before;
-            boolean hasRow = note.beforeSpan != KeyedFile.ABSENT;
+            boolean hasRow = note.beforeSpan != Span.ABSENT;
             int ofBefore = note.beforeIsErased ? BEFORE_IS_ERASED : HAS_BEFORE | (hasRow ? BEFORE_HAS_ROW : 0);
             int flags = (note.clash ? CLASH : 0) | (note.agrees() ? AGREED : 0) | (before == null ? 0 : ofBefore);
             out.number((place - ROW) << 4 | flags).number(newest - note.version);
@@ -287,8 +286,8 @@ public final class Notes {
                 out.number(note.agreedMillis);
             }
             if (before != null && hasRow) {
-                int length = KeyedFile.length(note.beforeSpan);
-                out.number(length).raw(before, KeyedFile.start(note.beforeSpan), length);
+                int length = Span.length(note.beforeSpan);
+                out.number(length).raw(before, Span.start(note.beforeSpan), length);
             }
         }
 

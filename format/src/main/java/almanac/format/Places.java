@@ -36,9 +36,9 @@ final class Places {
     Entry toEntry() {
         byte[][] cells = new byte[spans.length][];
         for (int cell = 0; cell < cells.length; cell++) {
-            if (spans[cell] != KeyedFile.ABSENT) {
-                int start = KeyedFile.start(spans[cell]);
-                cells[cell] = Arrays.copyOfRange(bytes, start, start + KeyedFile.length(spans[cell]));
+            if (spans[cell] != Span.ABSENT) {
+                int start = Span.start(spans[cell]);
+                cells[cell] = Arrays.copyOfRange(bytes, start, start + Span.length(spans[cell]));
             }
         }
         return new Entry(version, presence, rowVersion, versions.clone(), cells);
@@ -48,18 +48,18 @@ final class Places {
     static void readCells(byte[] row, int from, long[] cells) {
         for (int cell = 0, at = from; cell < cells.length; cell++) {
             cells[cell] = KeyedFile.varint(row, at);
-            at = KeyedFile.start(cells[cell]) + KeyedFile.length(cells[cell]);
+            at = Span.start(cells[cell]) + Span.length(cells[cell]);
         }
     }
 
     /** Whether two values are the same. Either may be {@code ABSENT}. */
     static boolean same(byte[] left, long leftSpan, byte[] right, long rightSpan) {
-        int length = KeyedFile.length(leftSpan);
-        if (length != KeyedFile.length(rightSpan)) {
+        int length = Span.length(leftSpan);
+        if (length != Span.length(rightSpan)) {
             return false;
         }
-        int leftStart = KeyedFile.start(leftSpan);
-        int rightStart = KeyedFile.start(rightSpan);
+        int leftStart = Span.start(leftSpan);
+        int rightStart = Span.start(rightSpan);
         return length <= 0
                 || Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
     }

@@ -80,9 +80,9 @@ final class Probe {
                 int length = keys.ends()[index] - start;
                 int file = hints.file(at - from);
                 long row = file == RowHints.NONE
-                        ? KeyedFile.ABSENT
+                        ? Span.ABSENT
                         : search.inGroup(file, hints.offset(at - from), keys.bytes(), start, length, found);
-                if (row == KeyedFile.ABSENT) {
+                if (row == Span.ABSENT) {
                     row = search.find(hashes[at], keys.bytes(), start, length, found);
                 }
                 takeFileRow(index, row);
@@ -97,7 +97,7 @@ final class Probe {
             return null;
         }
         for (int index = 0; index < spans.length; index++) {
-            spans[index] = Math.max(spans[index], KeyedFile.ABSENT);
+            spans[index] = Math.max(spans[index], Span.ABSENT);
         }
         return new Rows(Arrays.copyOf(found.array(), found.size()), spans);
     }
@@ -112,7 +112,7 @@ final class Probe {
                 int at = candidates[from + one];
                 if (layer.kind().isOfFile() || !hasEntry(open[at])) {
                     long value = find(layer.fileFor(hashes[at]), buckets[one], at);
-                    if (value != KeyedFile.ABSENT) {
+                    if (value != Span.ABSENT) {
                         take(open[at], layer.kind(), value);
                         any = true;
                     }
@@ -149,8 +149,7 @@ final class Probe {
         int sum = 0;
         for (int index = 0; index < files.length; index++) {
             long span = buckets[index];
-            sum += KeyedFile.byteAt(
-                    files[index].bytes(), KeyedFile.start(span) + (KeyedFile.length(span) >> 1) * halves);
+            sum += KeyedFile.byteAt(files[index].bytes(), Span.start(span) + (Span.length(span) >> 1) * halves);
         }
         loaded += sum;
     }
@@ -172,14 +171,14 @@ final class Probe {
     }
 
     private void take(int index, Layer.Kind kind, long value) {
-        int start = KeyedFile.start(value);
+        int start = Span.start(value);
         if (kind.deletes()) {
-            spans[index] = KeyedFile.ABSENT;
+            spans[index] = Span.ABSENT;
         } else if (kind.isOfFile()) {
             takeFileRow(index, value);
         } else if (EntryBytes.isWhole(found.array(), start)) {
             int cellsStart = EntryBytes.cellsAt(found.array(), start);
-            spans[index] = found.keep(KeyedFile.span(cellsStart, start + KeyedFile.length(value) - cellsStart));
+            spans[index] = found.keep(Span.of(cellsStart, start + Span.length(value) - cellsStart));
         } else {
             partial = partial != null ? partial : new long[hashes.length];
             partial[index] = found.keep(value);
@@ -187,21 +186,20 @@ final class Probe {
     }
 
     private void takeFileRow(int index, long row) {
-        if (row == KeyedFile.ABSENT || partial == null || partial[index] == 0) {
-            spans[index] = row == KeyedFile.ABSENT ? row : found.keep(row);
+        if (row == Span.ABSENT || partial == null || partial[index] == 0) {
+            spans[index] = row == Span.ABSENT ? row : found.keep(row);
             return;
         }
-        int rowEnd = KeyedFile.start(row) + KeyedFile.length(row);
-        byte[] bytes = found.reserve(rowEnd + KeyedFile.length(row) + KeyedFile.length(partial[index]));
-        int end = EntryBytes.overlay(
-                bytes, KeyedFile.start(partial[index]), bytes, KeyedFile.start(row), rowEnd, bytes, rowEnd);
-        spans[index] = found.keep(KeyedFile.span(rowEnd, end - rowEnd));
+        int rowEnd = Span.start(row) + Span.length(row);
+        byte[] bytes = found.reserve(rowEnd + Span.length(row) + Span.length(partial[index]));
+        int end = EntryBytes.overlay(bytes, Span.start(partial[index]), bytes, Span.start(row), rowEnd, bytes, rowEnd);
+        spans[index] = found.keep(Span.of(rowEnd, end - rowEnd));
     }
 
     private long find(KeyedFile file, long bucket, int at) {
         int index = open[at];
         int start = found.size();
-        int end = Math.addExact(start, KeyedFile.length(bucket));
+        int end = Math.addExact(start, Span.length(bucket));
         byte[] bytes = found.reserve(end);
         file.copyBucket(hashes[at], bucket, bytes, start);
         return KeyedFile.search(bytes, start, end, keys.bytes(), keys.start(index), keys.length(index));

@@ -63,7 +63,7 @@ public final class RangeLookup {
             lengths[index] = key == null ? -1 : key.length();
         }
         long[] spans = new long[open.length];
-        Arrays.fill(spans, KeyedFile.ABSENT);
+        Arrays.fill(spans, Span.ABSENT);
         byte[] bytes = {};
         for (int left = open.length; left > 0; left = keepOpen()) {
             Keys round = nextRound(left);

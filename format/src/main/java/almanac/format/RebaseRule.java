@@ -20,7 +20,7 @@ public final class RebaseRule {
     private static final int UPLOADS_THAT_FIX_A_DELETION = 2;
 
     /** The value of the row's place where there is a row. Every place of an absent row has {@code ABSENT}. */
-    private static final long THERE = KeyedFile.span(0, 0);
+    private static final long THERE = Span.of(0, 0);
 
     private final Schema from;
     private final Terms terms;
@@ -191,7 +191,7 @@ public final class RebaseRule {
     public @Nullable String lostColumn() {
         boolean earlierStay = terms.earlier() == Terms.Earlier.STAND && terms.onClash() != Terms.OnClash.FILE;
         for (int cell : verdicts.removed) {
-            if (now.versions[cell] > (earlierStay ? 0 : terms.base()) && KeyedFile.length(now.spans[cell]) > 0) {
+            if (now.versions[cell] > (earlierStay ? 0 : terms.base()) && Span.length(now.spans[cell]) > 0) {
                 return from.cellNames().get(cell);
             }
         }
@@ -293,7 +293,7 @@ public final class RebaseRule {
             return ends && now.version <= terms.base() ? Verdict.ENDS : Verdict.STAYS;
         }
         boolean maySettle = !keyWasAbsent && uploadsWithKey < UPLOADS_THAT_FIX_A_DELETION;
-        Verdict verdict = meet(Notes.ROW, Notes.ROW, now.version, KeyedFile.ABSENT, maySettle);
+        Verdict verdict = meet(Notes.ROW, Notes.ROW, now.version, Span.ABSENT, maySettle);
         if (fresh.isRow() && now.version <= terms.base()) {
             uploadsWithKey = Math.min(uploadsWithKey + 1, UPLOADS_THAT_FIX_A_DELETION);
         }
@@ -337,7 +337,7 @@ public final class RebaseRule {
         }
         kept = false;
         if (verdicts.row == Verdict.STAYS) {
-            note(Notes.ROW, now.presence == Presence.PRESENT ? THERE : KeyedFile.ABSENT);
+            note(Notes.ROW, now.presence == Presence.PRESENT ? THERE : Span.ABSENT);
         }
         int staying = 0;
         for (int cell = 0; cell < sources.length; cell++) {
@@ -391,6 +391,6 @@ public final class RebaseRule {
     }
 
     private static long valueIn(ValueAt row, long[] cells, int place) {
-        return !row.isRow() ? KeyedFile.ABSENT : place == Notes.ROW ? THERE : cells[place];
+        return !row.isRow() ? Span.ABSENT : place == Notes.ROW ? THERE : cells[place];
     }
 }

@@ -32,8 +32,8 @@ public final class Records {
     /** Where the record at a position ends. */
     static int endOf(byte[] bytes, int position) {
         long key = KeyedFile.varint(bytes, position);
-        long value = KeyedFile.varint(bytes, KeyedFile.start(key));
-        return KeyedFile.start(value) + KeyedFile.length(key) + KeyedFile.length(value);
+        long value = KeyedFile.varint(bytes, Span.start(key));
+        return Span.start(value) + Span.length(key) + Span.length(value);
     }
 
     public boolean next() {
@@ -42,10 +42,10 @@ public final class Records {
         }
         start = end;
         long key = KeyedFile.varint(bytes, start);
-        long value = KeyedFile.varint(bytes, KeyedFile.start(key));
-        keyStart = KeyedFile.start(value);
-        valueStart = keyStart + KeyedFile.length(key);
-        end = valueStart + KeyedFile.length(value);
+        long value = KeyedFile.varint(bytes, Span.start(key));
+        keyStart = Span.start(value);
+        valueStart = keyStart + Span.length(key);
+        end = valueStart + Span.length(value);
         return true;
     }
 

@@ -131,9 +131,9 @@ public final class RowFile {
             }
             packer.pack(records, length, count, zstd, scratch.cutTo(0).skip(FRAME_HEADER_BYTES));
             byte[] frame = scratch.toBytes();
-            FileLayout.INTS.set(frame, 0, frame.length - FRAME_HEADER_BYTES);
-            FileLayout.INTS.set(frame, Integer.BYTES, length);
-            FileLayout.INTS.set(frame, 2 * Integer.BYTES, checkOf(frame, 0));
+            LittleEndian.INTS.set(frame, 0, frame.length - FRAME_HEADER_BYTES);
+            LittleEndian.INTS.set(frame, Integer.BYTES, length);
+            LittleEndian.INTS.set(frame, 2 * Integer.BYTES, checkOf(frame, 0));
             frames.add(frame);
             rows += count;
             recordBytes += length;
@@ -162,7 +162,7 @@ public final class RowFile {
             throw new IllegalArgumentException("a row file can't hold " + recordBytes + " bytes");
         }
         int checksum = FileRef.crc(MemorySegment.ofArray(file));
-        FileLayout.INTS.set(file, length, checksum);
+        LittleEndian.INTS.set(file, length, checksum);
         return new FileRef(new Address.Inline(file), file.length, checksum, rows, 0, recordBytes);
     }
 
@@ -179,7 +179,7 @@ public final class RowFile {
         try (FrameUnpacker unpacker = new FrameUnpacker()) {
             for (int start = from; start < to; start += frameBytes(bytes, start, to - start)) {
                 int packed = frameBytes(bytes, start, to - start) - FRAME_HEADER_BYTES;
-                if ((int) FileLayout.INTS.get(bytes, start + 2 * Integer.BYTES) != checkOf(bytes, start)) {
+                if ((int) LittleEndian.INTS.get(bytes, start + 2 * Integer.BYTES) != checkOf(bytes, start)) {
                     throw damage();
                 }
                 each.accept(unpacker.unpack(bytes, start + FRAME_HEADER_BYTES, packed, recordBytes(bytes, start)));
@@ -196,7 +196,7 @@ public final class RowFile {
 
     /** The length of the frame whose header is at an offset, with that header. It can't be more than {@code most}. */
     public static int frameBytes(byte[] bytes, int offset, int most) {
-        int packed = most < FRAME_HEADER_BYTES ? 0 : (int) FileLayout.INTS.get(bytes, offset);
+        int packed = most < FRAME_HEADER_BYTES ? 0 : (int) LittleEndian.INTS.get(bytes, offset);
         if (packed <= 0 || packed > most - FRAME_HEADER_BYTES) {
             throw damage();
         }
@@ -205,13 +205,13 @@ public final class RowFile {
 
     /** The length of the records in the frame whose header is at an offset, unchecked. */
     public static int recordBytes(byte[] bytes, int offset) {
-        return (int) FileLayout.INTS.get(bytes, offset + Integer.BYTES);
+        return (int) LittleEndian.INTS.get(bytes, offset + Integer.BYTES);
     }
 
     private static int checkOf(byte[] bytes, int start) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, start, 2 * Integer.BYTES);
-        crc.update(bytes, start + FRAME_HEADER_BYTES, (int) FileLayout.INTS.get(bytes, start));
+        crc.update(bytes, start + FRAME_HEADER_BYTES, (int) LittleEndian.INTS.get(bytes, start));
         return (int) crc.getValue();
     }
 

@@ -109,10 +109,10 @@ public final class RowGroups {
                 flush();
                 buffer = room > buffer.length ? new byte[room] : buffer;
             }
-            FileLayout.INTS.set(buffer, size + Integer.BYTES, row | (length > MAX_RECORD_BYTES ? 0 : length) << 24);
+            LittleEndian.INTS.set(buffer, size + Integer.BYTES, row | (length > MAX_RECORD_BYTES ? 0 : length) << 24);
             System.arraycopy(records, from, buffer, size + HEADER_BYTES, length);
-            FileLayout.INTS.set(buffer, size + HEADER_BYTES + length, 0);
-            FileLayout.INTS.set(buffer, size, check(salt, written + size, buffer, size, HEADER_BYTES + length));
+            LittleEndian.INTS.set(buffer, size + HEADER_BYTES + length, 0);
+            LittleEndian.INTS.set(buffer, size, check(salt, written + size, buffer, size, HEADER_BYTES + length));
             size += padded(HEADER_BYTES + length);
             row += count;
         }
@@ -151,21 +151,21 @@ public final class RowGroups {
     }
 
     private void verify(int offset, int groupBytes, byte[] copy, int position) {
-        if ((int) FileLayout.INTS.get(copy, position) != check(salt, offset, copy, position, groupBytes)) {
+        if ((int) LittleEndian.INTS.get(copy, position) != check(salt, offset, copy, position, groupBytes)) {
             throw damage();
         }
     }
 
     /** The number, within its file, of a copied group's first row. */
     static int firstRow(byte[] group, int position) {
-        return (int) FileLayout.INTS.get(group, position + Integer.BYTES) & 0xffffff;
+        return (int) LittleEndian.INTS.get(group, position + Integer.BYTES) & 0xffffff;
     }
 
     private int firstRowAt(int offset) {
         if (offset + HEADER_BYTES > bytes.byteSize()) {
             throw damage();
         }
-        return bytes.get(FileLayout.INT, offset + Integer.BYTES) & 0xffffff;
+        return bytes.get(LittleEndian.INT, offset + Integer.BYTES) & 0xffffff;
     }
 
     static int padded(int groupBytes) {

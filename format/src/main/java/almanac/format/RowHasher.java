@@ -74,7 +74,7 @@ public final class RowHasher implements RowGroups.RowVisitor {
 
     private static void scatter(long[] pairs, short[] buckets, int rows, int[] next, byte[] sorted) {
         for (int row = 0; row < rows; row++) {
-            FileLayout.LONGS.set(sorted, Long.BYTES * next[buckets[row]]++, pairs[row]);
+            LittleEndian.LONGS.set(sorted, Long.BYTES * next[buckets[row]]++, pairs[row]);
         }
     }
 }

@@ -87,12 +87,12 @@ final class RowHints {
             MemorySegment lines = index[files[key]];
             long line = offsets[key];
             int same = layout.matches(
-                    lines.get(FileLayout.LONG, line),
-                    lines.get(FileLayout.LONG, line + Long.BYTES),
+                    lines.get(LittleEndian.LONG, line),
+                    lines.get(LittleEndian.LONG, line + Long.BYTES),
                     IndexLayout.tag(hashes[from + key]));
             if (same != 0) {
                 long end = line + layout.positionEnd(Integer.numberOfTrailingZeros(same));
-                long position = layout.position(lines.get(FileLayout.LONG, end - Long.BYTES));
+                long position = layout.position(lines.get(LittleEndian.LONG, end - Long.BYTES));
                 files[key] = layout.fileOf(position);
                 offsets[key] = Integer.toUnsignedLong(layout.offsetOf(position, files[key]));
             } else if (mayGoOn

@@ -128,7 +128,7 @@ public final class RowMatcher {
     }
 
     private @Nullable Records seek(long keyHash, byte[] bytes, int keyStart, int keyLength) {
-        if (search.find(keyHash, bytes, keyStart, keyLength, scratch) == KeyedFile.ABSENT) {
+        if (search.find(keyHash, bytes, keyStart, keyLength, scratch) == Span.ABSENT) {
             return null;
         }
         cursor = rows.file(search.file()).from(search.offset());

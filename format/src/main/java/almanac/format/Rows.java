@@ -14,15 +14,15 @@ public record Rows(byte[] bytes, long[] spans) {
     }
 
     public boolean found(int index) {
-        return spans[index] != KeyedFile.ABSENT;
+        return spans[index] != Span.ABSENT;
     }
 
     public int start(int index) {
-        return KeyedFile.start(spans[index]);
+        return Span.start(spans[index]);
     }
 
     public int end(int index) {
-        return start(index) + KeyedFile.length(spans[index]);
+        return start(index) + Span.length(spans[index]);
     }
 
     public byte @Nullable [] stored(int index) {

@@ -164,11 +164,11 @@ public record Schema(
         return named;
     }
 
-    /** A file of its own, still in memory. */
-    public FileRef toFile() {
+    /** What a file of its own holds, before that is sealed. */
+    public Encoder toFile() {
         Encoder out = new Encoder().number(FILE_FORMAT_VERSION);
         encode(out);
-        return FileRef.seal(out);
+        return out;
     }
 
     public static Schema ofFile(byte[] file) {

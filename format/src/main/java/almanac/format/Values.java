@@ -34,8 +34,8 @@ public final class Values {
 
     public void show(int index, ValueAt at) {
         if (has(index)) {
-            int start = KeyedFile.start(spans[index]);
-            at.moveTo(KINDS[kinds[index] - 1], bytes.array(), start, start + KeyedFile.length(spans[index]));
+            int start = Span.start(spans[index]);
+            at.moveTo(KINDS[kinds[index] - 1], bytes.array(), start, start + Span.length(spans[index]));
         } else {
             at.moveTo(null, at.bytes, 0, 0);
         }
@@ -64,7 +64,7 @@ public final class Values {
             long mask = FileLayout.filterMask(hash);
             if (!has(index) && (!kind.filtered() || (file.filterWord(hash) & mask) == mask)) {
                 long span = file.bucketSpan(hash);
-                int length = KeyedFile.length(span);
+                int length = Span.length(span);
                 bucket = bucket.length >= length ? bucket : new byte[length];
                 file.copyBucket(hash, span, bucket, 0);
                 findIn(bucket, length, kind, keys, index);
@@ -75,8 +75,8 @@ public final class Values {
     /** Looks up one key among checked records. */
     public void findIn(byte[] records, int length, Layer.Kind kind, KeyBatch keys, int index) {
         long span = KeyedFile.search(records, 0, length, keys.array(), keys.start(index), keys.length(index));
-        if (span != KeyedFile.ABSENT) {
-            set(index, kind, records, KeyedFile.start(span), KeyedFile.length(span));
+        if (span != Span.ABSENT) {
+            set(index, kind, records, Span.start(span), Span.length(span));
         }
     }
 
@@ -101,7 +101,7 @@ public final class Values {
             spans = Arrays.copyOf(spans, kinds.length);
         }
         kinds[index] = (byte) (kind.ordinal() + 1);
-        spans[index] = KeyedFile.span(bytes.size(), length);
+        spans[index] = Span.of(bytes.size(), length);
         bytes.raw(source, offset, length);
     }
 }

@@ -1,7 +1,7 @@
 package almanac.cli.cluster;
 
 /** A cluster or a node could not be made, started or stopped. The message gives an operator the cause and the cure. */
-public sealed class ClusterException extends RuntimeException permits LeaverWatch.SilentException {
+public class ClusterException extends RuntimeException {
     public ClusterException(String message) {
         super(message);
     }

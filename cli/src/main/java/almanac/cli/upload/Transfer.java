@@ -14,7 +14,7 @@ import almanac.engine.AlmanacException;
 import almanac.engine.Problem;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.server.csv.CsvFault;
-import almanac.server.http.CsvRequest;
+import almanac.server.http.CsvOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
@@ -169,7 +169,7 @@ final class Transfer implements InParts {
     }
 
     private Splitter split(Source source) throws IOException {
-        Dialect dialect = CsvRequest.dialect(query, source.compression());
+        Dialect dialect = CsvOptions.dialect(query, source.compression());
         return new Splitter(source.stream(), dialect, pace.partBytes(), this::tableColumns);
     }
 

@@ -11,7 +11,7 @@ import almanac.engine.port.Encoding;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.server.csv.CsvFault;
 import almanac.server.csv.Slice;
-import almanac.server.http.CsvRequest;
+import almanac.server.http.CsvOptions;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
@@ -95,7 +95,7 @@ class SplitterTest {
     @Test
     void bytesThatAreNotTextInACommentNeverEndAFileAsIfWhole() {
         byte[] file = ("k,v\n" + "a,1\n".repeat(30_000) + "# \377\nb,2\n").getBytes(ISO_8859_1);
-        Dialect dialect = CsvRequest.dialect(Map.of("comment", "#", "charset", "shift_jis"), Encoding.Compression.NONE);
+        Dialect dialect = CsvOptions.dialect(Map.of("comment", "#", "charset", "shift_jis"), Encoding.Compression.NONE);
         assertThatThrownBy(() -> {
                     try (Splitter splitter =
                             new Splitter(new ByteArrayInputStream(file), dialect, PART_BYTES, List::of)) {

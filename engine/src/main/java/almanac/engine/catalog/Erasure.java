@@ -1,6 +1,6 @@
 package almanac.engine.catalog;
 
-import almanac.engine.Node;
+import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +19,10 @@ public record Erasure(long tag, long revision, long spared, List<Long> formerOwn
     public static final Family<Erasure> FAMILY = Family.of("erasure/", Erasure.class);
 
     /** How many are not done. It is at least 1 unless the mirror is seen to be current in time, since one that lags may lack some. Tasks only. */
-    public static long pending(Node node, long waitMillis) {
-        CompletableFuture<Boolean> synced =
-                node.scheduler().spawn(() -> Tasks.attempt("count erasures", node.catalog()::sync));
-        boolean isCurrent = node.scheduler().awaitDone(synced, waitMillis) && node.await(synced);
-        long seen = node.catalog().stream(FAMILY, "", "")
+    public static long pending(Scheduler scheduler, Catalog catalog, long waitMillis) {
+        CompletableFuture<Boolean> synced = scheduler.spawn(() -> Tasks.attempt("count erasures", catalog::sync));
+        boolean isCurrent = scheduler.awaitDone(synced, waitMillis) && scheduler.await(synced);
+        long seen = catalog.stream(FAMILY, "", "")
                 .filter(erasure -> !erasure.get().isDone())
                 .count();
         return isCurrent ? seen : Math.max(1, seen);

@@ -4,10 +4,8 @@ import almanac.engine.Node;
 import almanac.engine.Role;
 import almanac.engine.TableName;
 import almanac.engine.task.Tasks;
-import almanac.engine.upkeep.Compactor;
 import almanac.engine.upload.Builders;
 import almanac.engine.upload.DifferenceRoom;
-import almanac.engine.upload.Folds;
 import almanac.format.FileLayer;
 import almanac.format.Run;
 import almanac.format.Slice;
@@ -93,7 +91,7 @@ final class Merges {
         busy.addAll(inputs);
         debt.addAndGet(inputs.size());
         node.scheduler().start("merge", () -> {
-            Compactor.Merge merge = new Compactor.Merge(name, node.await(generation), inputs);
+            MergeRuns merge = new MergeRuns(name, node.await(generation), inputs);
             // Tried again at once, because newer merges would keep these runs from being chosen again.
             if (merge.generation() != 0 && IntStream.range(0, ATTEMPTS).noneMatch(_ -> attempt(merge))) {
                 node.scheduler().sleep(500);
@@ -116,7 +114,7 @@ final class Merges {
         busy.addAll(inputs);
         debt.addAndGet(inputs.size());
         node.scheduler().start("fold", () -> {
-            Folds.Fold fold = new Folds.Fold(name, node.await(generation));
+            Fold fold = new Fold(name, node.await(generation));
             boolean hasFailed = fold.generation() != 0 && !attempt(fold);
             inputs.forEach(busy::remove);
             debt.addAndGet(-inputs.size());
@@ -136,7 +134,7 @@ final class Merges {
     }
 
     /** The builder that takes the table's uploads may have its file open already. */
-    private boolean attempt(Folds.Fold fold) {
+    private boolean attempt(Fold fold) {
         return node.scheduler()
                 .troubles()
                 .attempt(
@@ -151,7 +149,7 @@ final class Merges {
                                         TIMEOUT_MILLIS));
     }
 
-    private boolean attempt(Compactor.Merge merge) {
+    private boolean attempt(MergeRuns merge) {
         String worker = worker();
         boolean done = node.scheduler()
                 .troubles()

@@ -10,7 +10,6 @@ import almanac.engine.catalog.Placement;
 import almanac.engine.history.History;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.quota.Crowding;
-import almanac.engine.upload.Folds;
 import almanac.format.Address;
 import almanac.format.Base;
 import almanac.format.Commit;
@@ -128,7 +127,7 @@ final class TableOperations {
         Base base = table.base()
                 .fold(table.snapshot().base(), fold.input(), fold.output(), draft.revision(), expiredBefore);
         if (!base.equals(table.base())
-                && !Folds.isRaced(node.catalog(), draft.name())
+                && !Fold.isRaced(node.catalog(), draft.name())
                 && draft.guard(List.of(fold.guard()))) {
             draft.set(new Table(
                     table.snapshot().move(base.encode(), UnaryOperator.identity(), UnaryOperator.identity()), base));

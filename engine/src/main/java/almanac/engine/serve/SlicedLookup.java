@@ -3,9 +3,9 @@ package almanac.engine.serve;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.Scheduler;
-import almanac.format.KeyedFile;
 import almanac.format.Keys;
 import almanac.format.Rows;
+import almanac.format.Span;
 import almanac.format.TableView;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -76,7 +76,7 @@ final class SlicedLookup {
         System.arraycopy(rows.bytes(), 0, all.bytes(), position, slice.bytes());
         for (int index = 0; index < rows.spans().length; index++) {
             all.spans()[slice.from() + index] =
-                    rows.found(index) ? rows.spans()[index] + ((long) position << Integer.SIZE) : KeyedFile.ABSENT;
+                    rows.found(index) ? rows.spans()[index] + ((long) position << Integer.SIZE) : Span.ABSENT;
         }
         return slice.bytes();
     }

@@ -4,7 +4,7 @@ import almanac.engine.Node;
 import almanac.engine.TableName;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
-import almanac.engine.cluster.Call;
+import almanac.engine.commit.MergeRuns;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Writes;
 import almanac.engine.history.History;
@@ -28,7 +28,6 @@ import almanac.format.Run;
 import almanac.format.RunBuffer;
 import almanac.format.Slice;
 import almanac.format.Table;
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -42,15 +41,6 @@ public final class Compactor {
     private static final int MERGES_AT_ONCE = 8;
     /** A partition is in buffers that grow, and then in its files. */
     private static final int COPIES = 3;
-
-    /** Asks for adjacent runs of a table to be merged. The table had them at {@code generation}. */
-    @JsonTypeName("merge")
-    public record Merge(TableName table, long generation, List<Run> inputs) implements Call<Boolean> {
-        @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
-        }
-    }
 
     /** Chooses, a slice at a time, the records that a merge keeps. */
     public interface Sieve {
@@ -78,7 +68,7 @@ public final class Compactor {
     }
 
     public void start() {
-        node.calls().answer(Merge.class, merge -> {
+        node.calls().answer(MergeRuns.class, merge -> {
             boolean small = isSmall(node, Run.bytes(merge.inputs()));
             return (small ? smallMerges : largeMerges).with(() -> compact(merge));
         });
@@ -111,7 +101,7 @@ public final class Compactor {
         return bytes <= 4L * node.sizes().sliceBytes();
     }
 
-    private boolean compact(Merge merge) {
+    private boolean compact(MergeRuns merge) {
         node.catalog().awaitRevision(merge.generation());
         Claims.Source source = Claims.Source.of(node.pointer(merge.table()));
         Table table = node.table(merge.table());

@@ -112,7 +112,7 @@ final class CountedBody implements Body {
     boolean repeats(BytesRead earlier) {
         scheduler.await(takeFromParser());
         if (earlier.rest() == Rest.UNREAD && soFar().length() > earlier.length()) {
-            throw UploadWorkflow.overtaken();
+            throw Upload.overtaken();
         }
         long wanted = switch (earlier.rest()) {
             case UNREAD -> earlier.length();

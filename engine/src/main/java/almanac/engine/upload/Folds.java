@@ -4,9 +4,8 @@ import almanac.engine.ErrorCode;
 import almanac.engine.Node;
 import almanac.engine.Settings;
 import almanac.engine.TableName;
-import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
-import almanac.engine.cluster.Call;
+import almanac.engine.commit.Fold;
 import almanac.engine.commit.Operation;
 import almanac.engine.commit.Writes;
 import almanac.engine.serve.Staging;
@@ -22,7 +21,6 @@ import almanac.format.Run;
 import almanac.format.Slice;
 import almanac.format.StandingRows;
 import almanac.format.Table;
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,15 +45,6 @@ public final class Folds {
 
     private static final long WATCH_MILLIS = 250;
 
-    /** Asks for a fold that was due at {@code generation}. The reply is false if this is no time for it. */
-    @JsonTypeName("fold")
-    public record Fold(TableName table, long generation) implements Call<Boolean> {
-        @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
-        }
-    }
-
     /** Some of a file's rows, and about how many bytes they have once packed. */
     private record Piece(long bytes, Function<StandingRows, List<RowFile.Frames>> read) {}
 
@@ -68,7 +57,7 @@ public final class Folds {
 
     private final Permits largeFolds;
 
-    Folds(Node node, Writes writes, Workshop workshop) {
+    public Folds(Node node, Writes writes, Workshop workshop) {
         this.node = node;
         this.writes = writes;
         this.workshop = workshop;
@@ -76,14 +65,8 @@ public final class Folds {
         this.largeFolds = new Permits(node.scheduler(), 1);
     }
 
-    void start() {
+    public void start() {
         node.calls().answer(Fold.class, this::answer);
-    }
-
-    /** Whether the mirror has an open upload to which a fold of the table gives way. */
-    public static boolean isRaced(Catalog catalog, TableName table) {
-        return Upload.of(catalog, table)
-                .anyMatch(upload -> !upload.isRestore() && upload.options().replaces());
     }
 
     /**
@@ -183,7 +166,7 @@ public final class Folds {
         Table table = node.table(name);
         FileLayer file = table.base().file();
         if (!DifferenceRoom.of(file, node.sizes()).isFoldDue()
-                || isRaced(node.catalog(), name)
+                || Fold.isRaced(node.catalog(), name)
                 || !node.store().hasRoomForUploads()) {
             return false;
         }
@@ -194,7 +177,7 @@ public final class Folds {
             CompletableFuture<FileLayer> folded =
                     node.scheduler().spawn(() -> rewrite(name, table, file, claim, false));
             while (!node.scheduler().awaitDone(folded, WATCH_MILLIS)) {
-                if (isRaced(node.catalog(), name)) {
+                if (Fold.isRaced(node.catalog(), name)) {
                     return false;
                 }
             }

@@ -165,7 +165,7 @@ public final class PartUploads {
                 boolean isOfRow = e.code() == ErrorCode.INVALID_CSV || e.code() == ErrorCode.INVALID_FILE;
                 throw guessesKey && isOfRow ? e.with("needs_part", 1) : e;
             }
-            FileRef columns = schema.toFile();
+            FileRef columns = FileRef.seal(schema.toFile());
             FileRef stored = columns.length() <= Part.INLINE_BYTES ? columns : objects.save(Address.Kind.PART, columns);
             Part part = Part.of(new Part.Parsed(stored, Cbor.fingerprint(schema), received));
             Outcome mine = new Outcome.PartSaved(Ids.next(node.scheduler()), received.rows(), 0, body.digest());

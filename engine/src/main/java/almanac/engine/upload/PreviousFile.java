@@ -72,7 +72,7 @@ final class PreviousFile implements AutoCloseable {
             }
         }
         if (open == null) {
-            throw UploadWorkflow.overtaken();
+            throw Upload.overtaken();
         }
         return open;
     }
@@ -95,7 +95,7 @@ final class PreviousFile implements AutoCloseable {
     /** Has the next use fetch the file again, and returns what to tell the upload that met the damage. */
     AlmanacException damaged() {
         AlmanacException failure =
-                open == null ? UploadWorkflow.overtaken() : open.local().damaged();
+                open == null ? Upload.overtaken() : open.local().damaged();
         release();
         return failure;
     }

@@ -48,15 +48,17 @@ public final class Purges {
 
     private final Node node;
     private final UploadLog log;
+    private final Folds folds;
     // A purge holds a few row files throughout. Tables of each size have their own turns, so none waits for a far
     // longer one.
     private final Permits smallTurns;
     private final Permits mediumTurns;
     private final Permits largeTurns;
 
-    public Purges(Node node, UploadLog log) {
+    public Purges(Node node, UploadLog log, Folds folds) {
         this.node = node;
         this.log = log;
+        this.folds = folds;
         int large = Math.clamp(node.settings().cacheBytes() / 4 / node.sizes().rowFileBytes(), 1, SMALL_AT_ONCE);
         this.smallTurns = new Permits(node.scheduler(), SMALL_AT_ONCE);
         this.mediumTurns = new Permits(node.scheduler(), large);
@@ -171,7 +173,7 @@ public final class Purges {
      * new row files have them too, so that one which is under way finds its rows in the same order.
      */
     private FileLayer rewritten(TableName name, Table table, FileLayer file, Claims.Held claim, ObjectWriter objects) {
-        FileLayer folded = log.folds().rewrite(name, table, file, claim, true);
+        FileLayer folded = folds.rewrite(name, table, file, claim, true);
         if (folded.rowSet().isEmpty()) {
             return folded;
         }

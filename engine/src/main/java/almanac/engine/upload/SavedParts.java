@@ -150,7 +150,7 @@ final class SavedParts {
     private Part part(int number) {
         Versioned<Part> saved = records.get(number);
         if (saved == null) {
-            throw UploadWorkflow.overtaken();
+            throw Upload.overtaken();
         }
         return saved.get();
     }

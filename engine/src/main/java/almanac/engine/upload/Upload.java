@@ -403,4 +403,8 @@ public record Upload(
         return ErrorCode.VERSION_EXPIRED.because(
                 "The base " + base + " is older than the table's history. Start again from the current version.");
     }
+
+    static AlmanacException overtaken() {
+        return ErrorCode.UNAVAILABLE.because("The upload was aborted, or taken over by another node. Try again.");
+    }
 }

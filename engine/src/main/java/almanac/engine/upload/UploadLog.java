@@ -48,7 +48,6 @@ public final class UploadLog {
     private final Quotas quotas;
     private final Barriers barriers;
     private final Workshop workshop;
-    private final Folds folds;
     private final Map<Long, Arrivals> arrivals = new HashMap<>();
     private final Budget budget;
     private final History history;
@@ -62,17 +61,15 @@ public final class UploadLog {
         this.writes = new UploadWrites(node, writes);
         this.quotas = quotas;
         this.workshop = Workshop.of(node, this.writes, quotas, budget, local);
-        this.folds = new Folds(node, writes, workshop);
         this.barriers = new Barriers(node);
     }
 
     void start() {
         workshop.previousFiles().start();
-        folds.start();
     }
 
-    public Folds folds() {
-        return folds;
+    public Workshop workshop() {
+        return workshop;
     }
 
     public UploadStatus status(TableName table, long id) {

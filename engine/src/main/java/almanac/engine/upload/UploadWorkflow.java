@@ -111,7 +111,7 @@ final class UploadWorkflow {
     /** The table as it is now. Throws if the upload has no chance any more, so that no work is wasted on it. */
     Table checkedTable() {
         if (!node.catalog().holds(guard)) {
-            throw overtaken();
+            throw Upload.overtaken();
         }
         Table table = node.table(upload.table());
         upload.check(table);
@@ -381,9 +381,5 @@ final class UploadWorkflow {
                     + (upload.options().merges() ? "merge it all the same" : "empty the table")
                     + ", add allow_empty=true.");
         }
-    }
-
-    static AlmanacException overtaken() {
-        return ErrorCode.UNAVAILABLE.because("The upload was aborted, or taken over by another node. Try again.");
     }
 }

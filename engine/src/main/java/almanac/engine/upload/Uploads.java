@@ -307,7 +307,7 @@ public final class Uploads {
     private static Outcome.Ended interrupted(Outcome.@Nullable Ended end) {
         Problem problem = end == null ? null : end.problem();
         if (end == null || (problem != null && problem.code() == ErrorCode.UPLOAD_CLOSED)) {
-            throw UploadWorkflow.overtaken();
+            throw Upload.overtaken();
         }
         return end;
     }
@@ -315,7 +315,7 @@ public final class Uploads {
     private Versioned<Upload> openedRecord(Upload draft) {
         BooleanSupplier seen = () -> log.record(draft.table(), draft.id()).value() != null;
         if (!node.catalog().awaitUntil(seen, 3000)) {
-            throw UploadWorkflow.overtaken();
+            throw Upload.overtaken();
         }
         return log.record(draft.table(), draft.id());
     }
@@ -326,7 +326,7 @@ public final class Uploads {
         } catch (AlmanacException e) {
             return workflow.fail(e.problem());
         } catch (MissingObjectException e) {
-            return workflow.fail(UploadWorkflow.overtaken().problem());
+            return workflow.fail(Upload.overtaken().problem());
         }
     }
 }

@@ -77,6 +77,7 @@ class TrueStatusTest {
 
     private static long pending(Scene scene, Machine builder) {
         Node node = builder.engine.node();
-        return scene.outside.await(node.scheduler().spawn(() -> Erasure.pending(node, 500)));
+        return scene.outside.await(
+                node.scheduler().spawn(() -> Erasure.pending(node.scheduler(), node.catalog(), 500)));
     }
 }

@@ -5,33 +5,19 @@ import static java.util.Objects.requireNonNullElse;
 import almanac.engine.ErrorCode;
 import almanac.engine.Problem;
 import almanac.engine.port.Body;
-import almanac.engine.port.CsvLayout;
 import almanac.engine.port.Encoding;
 import almanac.engine.port.FileFormat;
-import almanac.engine.port.RowParser.Dialect;
 import io.netty.handler.codec.http.HttpUtil;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What a request's headers and options say about the file in its body. */
-public final class CsvRequest {
+final class CsvRequest {
     private CsvRequest() {}
-
-    /** How the cluster would read a file under these options, for a client that cuts it into parts. */
-    public static Dialect dialect(Map<String, String> options, Encoding.Compression compression) {
-        CsvLayout layout = layout(Fields.ofObject(options, "The options", List.copyOf(options.keySet())));
-        return new Dialect(
-                new Encoding(compression, options.get("charset")),
-                options.get("delimiter"),
-                requireNonNullElse(layout, CsvLayout.UNSTATED),
-                false,
-                options.containsKey("delete_column"));
-    }
 
     /** A form's boundary lines would otherwise be read as the file's header and rows. */
     static Body body(Exchange exchange, Braids braids, int part) {
@@ -87,24 +73,6 @@ public final class CsvRequest {
                 throw ErrorCode.INVALID_REQUEST.because(
                         "The Content-Encoding " + Problem.quote(name) + " is not supported. Use gzip, zstd or none.");
         };
-    }
-
-    /** Null if none of these options is given, which leaves such a request's fingerprint free of them. */
-    static @Nullable CsvLayout layout(Fields given) {
-        CsvLayout layout = new CsvLayout(
-                given.text("columns"),
-                given.number("skip_lines"),
-                given.text("comment"),
-                choice(given, "escape", "backslash", "none"),
-                choice(given, "quote", "double", "none"),
-                given.flag("trim"),
-                choice(given, "report_lines", "skip", "keep"));
-        return layout.equals(CsvLayout.UNSTATED) ? null : layout;
-    }
-
-    private static @Nullable Boolean choice(Fields given, String name, String yes, String no) {
-        String chosen = given.oneOf(name, yes, no);
-        return chosen == null ? null : chosen.equals(yes);
     }
 
     /** UTF-8 is the default, and covers ASCII. {@code file --mime} calls any compressed file binary. */

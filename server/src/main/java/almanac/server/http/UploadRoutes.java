@@ -262,7 +262,7 @@ final class UploadRoutes {
                 given.flag("allow_schema_change", false),
                 given.text("delimiter"),
                 given.text("charset"),
-                CsvRequest.layout(given),
+                CsvOptions.layout(given),
                 rule(given, merges),
                 isPlain ? null : key,
                 given.choice("format", FileFormat.class));

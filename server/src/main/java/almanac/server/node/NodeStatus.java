@@ -140,7 +140,9 @@ final class NodeStatus {
         }
         details.put("backup", backup());
         if (engine.builder() != null) {
-            details.put("erasure", Map.of("pending_tables", Erasure.pending(engine.node(), ASK_MILLIS / 2)));
+            long pending =
+                    Erasure.pending(engine.node().scheduler(), engine.node().catalog(), ASK_MILLIS / 2);
+            details.put("erasure", Map.of("pending_tables", pending));
         }
         details.put("identity", identity.status());
         details.put("background", background(engine.node().scheduler().troubles()));

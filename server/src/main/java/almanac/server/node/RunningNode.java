@@ -32,6 +32,7 @@ import almanac.server.pointer.PointerService;
 import almanac.server.pointer.RemotePointerStore;
 import almanac.server.resp.RespServer;
 import almanac.server.s3.ObjectStores;
+import almanac.server.store.Disk;
 import almanac.server.store.ListedObjects;
 import almanac.server.store.Neighbours;
 import almanac.server.store.StoreService;
@@ -162,10 +163,11 @@ public final class RunningNode implements AutoCloseable {
             parser = own(new ParallelRowParser(
                     threads,
                     comparingThreads,
+                    Threads::yielding,
                     heapBytes / 16,
                     heapBytes / 4,
                     shared.workspace().leases(),
-                    new Spools(folder, disk::failed)));
+                    new Spools(folder, failure -> Disk.isFull(folder, failure), disk::failed)));
         }
         Engine engine = new Engine(shared, cluster.adminToken(), budgetBytes(cluster, heap, 0, 0), parser, disk);
         FolderWatch folders = own(new FolderWatch(foldersOf(self, folder, disk), scheduler.troubles()));

@@ -1,7 +1,6 @@
 package almanac.server.parse;
 
 import almanac.engine.port.RowParser;
-import almanac.server.store.Threads;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -10,6 +9,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A parser's threads, in pools that don't queue behind each other. {@link TextMemory} bounds what is queued. */
@@ -29,12 +29,12 @@ final class Lanes implements AutoCloseable {
 
     final int threads;
 
-    Lanes(int threads, int comparingThreads) {
+    Lanes(int threads, int comparingThreads, Function<String, ThreadFactory> yielding) {
         this.threads = threads;
         quick = pool(named("quick"), Math.max(2, threads / 4));
         reading = pool(named("reading"), threads);
-        bulk = pool(Threads.yielding("parse-bulk"), threads);
-        comparing = comparingThreads == threads ? bulk : pool(Threads.yielding("parse-compare"), comparingThreads);
+        bulk = pool(yielding.apply("parse-bulk"), threads);
+        comparing = comparingThreads == threads ? bulk : pool(yielding.apply("parse-compare"), comparingThreads);
         timer.setRemoveOnCancelPolicy(true);
     }
 

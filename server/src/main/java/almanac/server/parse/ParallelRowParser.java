@@ -8,6 +8,8 @@ import almanac.engine.port.CsvLayout;
 import almanac.engine.port.FileFormat;
 import almanac.engine.port.RowParser;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
 
 /** Parses on many cores. Any thread may call it, no call blocks, and futures complete on its own threads. */
 public final class ParallelRowParser implements RowParser, AutoCloseable {
@@ -19,12 +21,20 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     /**
      * All uploads share {@code memoryBytes}. A Parquet file waits in a spool, and each of its row groups may take up to
      * {@code pageBytes} of the workspace.
+     *
+     * @param yielding makes the threads of a name that give way to lookups and edits
      */
     public ParallelRowParser(
-            int threads, int comparingThreads, long memoryBytes, long pageBytes, Leases workspace, Spools spools) {
+            int threads,
+            int comparingThreads,
+            Function<String, ThreadFactory> yielding,
+            long memoryBytes,
+            long pageBytes,
+            Leases workspace,
+            Spools spools) {
         pages = new PageMemory(pageBytes, workspace);
         this.spools = spools;
-        lanes = new Lanes(threads, comparingThreads);
+        lanes = new Lanes(threads, comparingThreads, yielding);
         memory = new TextMemory(memoryBytes, threads);
     }
 

@@ -8,22 +8,23 @@ import almanac.engine.AlmanacException;
 import almanac.engine.ErrorCode;
 import almanac.server.csv.Slice;
 import almanac.server.parquet.Spool;
-import almanac.server.store.Disk;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Scratch files for uploads that can only be read from their end. They have no name, so a crash leaves none behind.
  *
+ * @param isFull whether a failure is for lack of room
  * @param onFailure learns that the disk fails or is full, so that other builders get the uploads
  */
-public record Spools(Path folder, Consumer<IOException> onFailure) {
+public record Spools(Path folder, Predicate<IOException> isFull, Consumer<IOException> onFailure) {
     private static final Logger LOG = LoggerFactory.getLogger(Spools.class);
     private static final long MAX_RESERVE_BYTES = 4L << 30;
 
@@ -55,7 +56,7 @@ public record Spools(Path folder, Consumer<IOException> onFailure) {
     AlmanacException failed(IOException cause) {
         LOG.warn("A Parquet file can't be kept in {}: {}", folder, cause.toString());
         onFailure.accept(cause);
-        return Disk.isFull(folder, cause)
+        return isFull.test(cause)
                 ? ErrorCode.STORAGE_FULL.because(
                         "A builder's disk has no room for this Parquet file. Try again, which goes to another builder"
                                 + " if there is one. Otherwise send it as several smaller parts, or add space.")

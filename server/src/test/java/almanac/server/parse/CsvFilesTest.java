@@ -23,7 +23,7 @@ import almanac.engine.port.RowParser.Source;
 import almanac.engine.upload.Duplicates;
 import almanac.format.Schema;
 import almanac.server.csv.TextInput;
-import almanac.server.http.CsvRequest;
+import almanac.server.http.CsvOptions;
 import almanac.server.parse.Uploads.Table;
 import com.github.luben.zstd.Zstd;
 import java.nio.ByteBuffer;
@@ -50,7 +50,7 @@ class CsvFilesTest {
     private static final Table TABLE = new Table(
             List.of("sku", "name"), Map.of("007", List.of("5\" disk"), "12345678901234567890", List.of(" café 😀 ")));
 
-    private static final Dialect ZSTD = CsvRequest.dialect(Map.of(), Compression.ZSTD);
+    private static final Dialect ZSTD = CsvOptions.dialect(Map.of(), Compression.ZSTD);
 
     private ParallelRowParser parser;
 

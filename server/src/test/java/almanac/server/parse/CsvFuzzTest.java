@@ -13,7 +13,7 @@ import almanac.engine.upload.Duplicates;
 import almanac.format.Encoder;
 import almanac.format.Schema;
 import almanac.server.csv.CsvExport;
-import almanac.server.http.CsvRequest;
+import almanac.server.http.CsvOptions;
 import almanac.server.parse.Uploads.Table;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -55,7 +55,7 @@ class CsvFuzzTest {
     private static final List<String> LINE_BREAKS = List.of("\n", "\r\n", "\r", "\n\n", "\r\n,,\r\n");
 
     /** As FastCSV reads. By default, spaces before a quote are in doubt. */
-    private static final Dialect SPACES_COUNT = CsvRequest.dialect(Map.of("trim", "false"), Compression.NONE);
+    private static final Dialect SPACES_COUNT = CsvOptions.dialect(Map.of("trim", "false"), Compression.NONE);
 
     private ParallelRowParser parser;
 

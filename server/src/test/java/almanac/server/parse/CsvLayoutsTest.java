@@ -18,7 +18,7 @@ import almanac.reference.KnownBug;
 import almanac.server.csv.CsvExport;
 import almanac.server.csv.HeaderSearch;
 import almanac.server.csv.Slice;
-import almanac.server.http.CsvRequest;
+import almanac.server.http.CsvOptions;
 import almanac.server.parse.Uploads.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -333,7 +333,7 @@ class CsvLayoutsTest {
     }
 
     private static String asPart(String file) {
-        HeaderSearch search = new HeaderSearch(CsvRequest.dialect(Map.of(), Encoding.Compression.NONE), 1);
+        HeaderSearch search = new HeaderSearch(CsvOptions.dialect(Map.of(), Encoding.Compression.NONE), 1);
         String top = search.add(Slice.of(file.getBytes(UTF_8)), true).topOfPart();
         Slice rows = search.rest();
         return top + new String(rows.array(), rows.from(), rows.length(), UTF_8);
@@ -520,7 +520,7 @@ class CsvLayoutsTest {
                 .filter(pair -> !pair.isEmpty())
                 .map(pair -> pair.split("=", 2))
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
-        Dialect dialect = CsvRequest.dialect(query, Encoding.Compression.NONE);
+        Dialect dialect = CsvOptions.dialect(query, Encoding.Compression.NONE);
         return Uploads.table(parser, body(file, () -> pieceBytes), dialect, Duplicates.REFUSE);
     }
 }

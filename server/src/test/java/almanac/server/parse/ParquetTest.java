@@ -1,8 +1,8 @@
 package almanac.server.parse;
 
-import static almanac.server.store.StoreCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import almanac.engine.ErrorCode;
 import almanac.engine.port.Body;
@@ -24,11 +24,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.PageHeader;
@@ -172,7 +174,7 @@ class ParquetTest {
         List<IOException> failures = new CopyOnWriteArrayList<>();
         int blocks = whole.length / 4096;
         assertThat(blocks).isGreaterThan(2);
-        try (ParallelRowParser own = Uploads.parser(3, MEMORY_BYTES, new Spools(folder, failures::add))) {
+        try (ParallelRowParser own = Uploads.parser(3, MEMORY_BYTES, new Spools(folder, _ -> false, failures::add))) {
             for (int block = 0; block < blocks; block++) {
                 long lost = block * 4096L;
                 Body pieces = Uploads.body(whole, () -> 5000);
@@ -197,7 +199,7 @@ class ParquetTest {
         byte[] whole = file("arrow-v2-plain.parquet");
         List<IOException> failures = new CopyOnWriteArrayList<>();
         try (ParallelRowParser own =
-                Uploads.parser(3, MEMORY_BYTES, new Spools(folder.resolve("gone"), failures::add))) {
+                Uploads.parser(3, MEMORY_BYTES, new Spools(folder.resolve("gone"), _ -> false, failures::add))) {
             assertThat(Uploads.refusal(() -> Uploads.parse(own, Uploads.body(whole, () -> 5000), PARQUET, 1))
                             .code())
                     .isEqualTo(ErrorCode.UNAVAILABLE);
@@ -282,5 +284,16 @@ class ParquetTest {
         try (InputStream in = ParquetTest.class.getResourceAsStream("/parquet/" + name)) {
             return in.readAllBytes();
         }
+    }
+
+    private static void await(String what, BooleanSupplier condition) {
+        assertTimeoutPreemptively(
+                Duration.ofSeconds(60),
+                () -> {
+                    while (!condition.getAsBoolean()) {
+                        Thread.sleep(5);
+                    }
+                },
+                "waiting until " + what);
     }
 }

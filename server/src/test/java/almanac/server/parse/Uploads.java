@@ -137,11 +137,19 @@ final class Uploads {
     }
 
     static ParallelRowParser parser(int threads, long memoryBytes) {
-        return parser(threads, memoryBytes, new Spools(Path.of(System.getProperty("java.io.tmpdir")), _ -> {}));
+        return parser(
+                threads, memoryBytes, new Spools(Path.of(System.getProperty("java.io.tmpdir")), _ -> false, _ -> {}));
     }
 
     static ParallelRowParser parser(int threads, long memoryBytes, Spools spools) {
-        return new ParallelRowParser(threads, threads, memoryBytes, memoryBytes, new Leases(memoryBytes, 0), spools);
+        return new ParallelRowParser(
+                threads,
+                threads,
+                name -> Thread.ofPlatform().name(name + "-", 1).daemon().factory(),
+                memoryBytes,
+                memoryBytes,
+                new Leases(memoryBytes, 0),
+                spools);
     }
 
     static Dialect dialect(FileFormat format, @Nullable String columns) {
