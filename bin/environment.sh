@@ -71,7 +71,7 @@ build() {
   rm -rf "$work"
   mkdir "$work"
   list_sources | (cd "$root" && xargs -0 cp --parents -t "$work")
-  if ! (cd "$work" && mvn -B -q -Pdist -Dmaven.test.skip -pl cli -am package) >"$log" 2>&1 </dev/null 9>&-; then
+  if ! (cd "$work" && mvn -B -q -Pdist -Dmaven.test.skip -pl bench -am package) >"$log" 2>&1 </dev/null 9>&-; then
     head -n 40 "$log" >&2
     fail "the build failed. Maven's whole output is in $log"
   fi

@@ -1,6 +1,5 @@
 package almanac.cli;
 
-import almanac.cli.bench.BenchCommand;
 import almanac.cli.demo.DemoCommand;
 import almanac.cli.operate.AccessCommands;
 import almanac.cli.operate.BackupCommand;
@@ -75,7 +74,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             NodeCommand.class,
             BackupCommand.class,
             RecoverCommand.class,
-            BenchCommand.class,
             CommandLine.HelpCommand.class
         },
         footer = {
@@ -96,9 +94,14 @@ public final class Main implements Runnable {
     boolean version;
 
     public static void main(String[] arguments) {
+        runAndExit(new CommandLine(new Main()), arguments);
+    }
+
+    /** {@code commands} are these, with any that another module adds. */
+    public static void runAndExit(CommandLine commands, String[] arguments) {
         Addresses.shortenJavasCaches();
         boolean json = List.of(arguments).contains(Output.JSON_OPTION);
-        CommandLine commands = new CommandLine(new Main())
+        commands
                 // A key or a value may start with @.
                 .setExpandAtFiles(false)
                 .registerConverter(Path.class, Arguments::path)

@@ -3,8 +3,8 @@ package almanac.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
@@ -351,7 +351,7 @@ class BackupTest {
 
         Installation.Result result =
                 almanac.run("recover saved --dir new --stores 1 --serving 1 --committers 1 --builders 1 --port "
-                        + Ports.findFree());
+                        + FreePorts.find());
         assertThat(result.err()).contains("Left out the setting bulk_window_kib");
         clusters.add(LocalCluster.open(almanac.home().resolve("new")));
         result.expect(Exit.OK);
@@ -424,7 +424,7 @@ class BackupTest {
 
     private LocalCluster init(String dir, String options) throws Exception {
         almanac.ok("cluster init --dir %s --port %d %s 127.0.0.1=pointer,store,commit,build,serve"
-                .formatted(dir, Ports.findFree(), options));
+                .formatted(dir, FreePorts.find(), options));
         clusters.add(LocalCluster.open(almanac.home().resolve(dir)));
         return clusters.getLast();
     }

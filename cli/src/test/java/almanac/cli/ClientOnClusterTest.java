@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.client.Almanac;
 import almanac.client.AlmanacClientException;
 import almanac.client.Change;
@@ -32,7 +32,7 @@ import almanac.client.UploadEdit;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
 import almanac.client.WriteOptions;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.reference.Xxh3Twins;
 import almanac.server.config.NodeConfig;
 import java.io.ByteArrayOutputStream;
@@ -83,7 +83,7 @@ class ClientOnClusterTest {
 
     @BeforeAll
     static void start() throws Exception {
-        cluster = LocalCluster.create(dir, new Layout(Ports.findFree(), 3, 1, 1, 1, Map.of(), null));
+        cluster = LocalCluster.create(dir, new Layout(FreePorts.find(), 3, 1, 1, 1, Map.of(), null));
         cluster.up();
         serving = cluster.config().with(Role.SERVE);
         admin = Almanac.connect(urls(), cluster.config().adminToken());

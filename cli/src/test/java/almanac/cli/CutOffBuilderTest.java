@@ -3,8 +3,8 @@ package almanac.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.server.config.ClusterConfig;
@@ -26,7 +26,7 @@ class CutOffBuilderTest {
     @Test
     void itsUploadsAreGivenUpWhetherForwardedOrSentStraight(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --set stall_seconds=120 --port " + Ports.findFree()
+        almanac.ok("cluster init --dir data --set stall_seconds=120 --port " + FreePorts.find()
                 + " 127.0.0.1=pointer,store,commit,serve 127.0.0.1=build 127.0.0.1=build");
         LocalCluster cluster = LocalCluster.open(home.resolve("data"));
         ClusterConfig config = cluster.config();

@@ -2,11 +2,11 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.nio.ByteBuffer;
@@ -30,7 +30,7 @@ class DamagedCopyTest {
         ClusterConfig config = ClusterFiles.create(
                 home.resolve(".almanac"),
                 List.of(new ClusterFiles.Member("127.0.0.1", List.of(Role.values()))),
-                Ports.findFree(),
+                FreePorts.find(),
                 Map.of());
         NodeConfig node = config.nodes().getFirst();
         PointerService.format(config, node);

@@ -3,17 +3,17 @@ package almanac.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.backup.Backup;
 import almanac.server.backup.Tally;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.identity.ForceMark;
 import almanac.server.node.RunningNode;
@@ -52,7 +52,7 @@ class EmptyStoresTest {
                 new ClusterFiles.Member("127.0.0.1", List.of(Role.POINTER, Role.COMMIT, Role.BUILD, Role.SERVE));
         List<ClusterFiles.Member> members = Stream.concat(Stream.of(rest), Collections.nCopies(stores, store).stream())
                 .toList();
-        ClusterConfig config = ClusterFiles.create(home.resolve("cluster"), members, Ports.findFree(), Map.of());
+        ClusterConfig config = ClusterFiles.create(home.resolve("cluster"), members, FreePorts.find(), Map.of());
         PointerService.format(config, config.nodes().getFirst());
         cluster = LocalCluster.open(config.folder());
         cluster.up();

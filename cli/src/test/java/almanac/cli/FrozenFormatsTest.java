@@ -2,12 +2,12 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
-import almanac.engine.Role;
 import almanac.engine.catalog.Family;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.net.PeerNetwork;
 import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
@@ -150,7 +150,7 @@ class FrozenFormatsTest {
     /** One process with every role. */
     static ClusterConfig create(Path folder, Map<String, String> settings) throws IOException {
         ClusterFiles.Member only = new ClusterFiles.Member("127.0.0.1", List.of(Role.values()));
-        return ClusterFiles.create(folder, List.of(only), Ports.findFree(), settings);
+        return ClusterFiles.create(folder, List.of(only), FreePorts.find(), settings);
     }
 
     static List<Path> list(Path folder) throws IOException {

@@ -2,12 +2,12 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.client.Almanac;
 import almanac.client.Csv;
-import almanac.engine.Role;
 import almanac.engine.catalog.StoreLists;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
@@ -36,7 +36,7 @@ class FullStoreRemovalTest {
     @BeforeEach
     void start(@TempDir Path home) throws Exception {
         almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,commit,build,serve"
+        almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,commit,build,serve"
                 + " 127.0.0.1=store".repeat(4));
         ClusterConfig config = cluster().config();
         PointerService.format(config, config.nodes().getFirst());

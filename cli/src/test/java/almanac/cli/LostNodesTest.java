@@ -2,8 +2,8 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.nio.file.Path;
@@ -16,7 +16,7 @@ class LostNodesTest {
     @Test
     void twoNodesThatWereLostTogetherAreRemovedOneAfterTheOther(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+        almanac.ok("cluster init --dir data --port " + FreePorts.find()
                 + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=commit 127.0.0.1=build");
         Path folder = almanac.home().resolve("data");
         LocalCluster cluster = LocalCluster.open(folder);
@@ -39,7 +39,7 @@ class LostNodesTest {
     @Test
     void frozenNodeIsRemovedThoughItIsTheFirst(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+        almanac.ok("cluster init --dir data --port " + FreePorts.find()
                 + " 127.0.0.1=commit 127.0.0.1=pointer,store,commit,build,serve");
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
         PointerService.format(cluster.config(), cluster.config().nodes().getLast());
@@ -60,7 +60,7 @@ class LostNodesTest {
     void storeNodeIsNotRemovedIfTheRestartsWouldFindOneCopy(boolean hasDrainedNode, @TempDir Path home)
             throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+        almanac.ok("cluster init --dir data --port " + FreePorts.find()
                 + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=store,serve 127.0.0.1=store 127.0.0.1=store"
                 + (hasDrainedNode ? ",serve" : ""));
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
@@ -82,7 +82,7 @@ class LostNodesTest {
     @Test
     void lastRunningNodeOfARoleIsNotRemoved(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+        almanac.ok("cluster init --dir data --port " + FreePorts.find()
                 + " 127.0.0.1=pointer,store,build,serve 127.0.0.1=commit 127.0.0.1=commit");
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
         PointerService.format(cluster.config(), cluster.config().nodes().getFirst());
@@ -117,7 +117,7 @@ class LostNodesTest {
     @Test
     void commandThatWaitsForAStoppedNodeMakesWayForUp(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree()
+        almanac.ok("cluster init --dir data --port " + FreePorts.find()
                 + " 127.0.0.1=pointer,store,commit,build,serve 127.0.0.1=serve");
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
         PointerService.format(cluster.config(), cluster.config().nodes().getFirst());

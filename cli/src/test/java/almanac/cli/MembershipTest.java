@@ -2,15 +2,15 @@ package almanac.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Lookups;
 import almanac.client.Table;
 import almanac.client.TableInfo;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ class MembershipTest {
     @BeforeEach
     void start(@TempDir Path home) throws Exception {
         almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,store".repeat(3)
+        almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,store".repeat(3)
                 + " 127.0.0.1=commit,build,serve".repeat(2));
         LocalCluster cluster = cluster();
         cluster.config().with(Role.POINTER).forEach(node -> PointerService.format(cluster.config(), node));

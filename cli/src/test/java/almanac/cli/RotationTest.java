@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Csv;
@@ -39,7 +39,7 @@ class RotationTest {
     void secretsAreReplacedWhileEditsGoOnAndTheOldOnesAreRefused(@TempDir Path home) throws Exception {
         Installation almanac = Installation.in(home);
         almanac.ok("cluster init --dir prod --port %d %s %2$s %2$s 127.0.0.1=store,commit,build,serve"
-                .formatted(Ports.findFree(), "127.0.0.1=pointer"));
+                .formatted(FreePorts.find(), "127.0.0.1=pointer"));
         LocalCluster cluster = LocalCluster.open(home.resolve("prod"));
         ClusterConfig config = cluster.config();
         for (NodeConfig node : config.nodes().subList(0, 3)) {
@@ -162,7 +162,7 @@ class RotationTest {
 
     private static LocalCluster oneNode(Installation almanac) throws Exception {
         almanac.ok("cluster init --dir prod --port %d 127.0.0.1=pointer,store,commit,build,serve"
-                .formatted(Ports.findFree()));
+                .formatted(FreePorts.find()));
         almanac.ok("cluster format --cluster prod/cluster.json --id node-1");
         return LocalCluster.open(almanac.home().resolve("prod"));
     }

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
-import almanac.cli.cluster.ClusterFiles;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Membership;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Placement;
 import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;

@@ -1,7 +1,7 @@
 package almanac.cli;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.server.pointer.PointerService;
 
 /** A cluster in the folder {@code data}, with one node for all other roles, and the table {@code acme/t}. */
@@ -9,7 +9,7 @@ final class ServingNodes {
     private ServingNodes() {}
 
     static LocalCluster format(Installation almanac, int count) throws Exception {
-        almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,store,commit,build"
+        almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,store,commit,build"
                 + " 127.0.0.1=serve".repeat(count));
         LocalCluster cluster = LocalCluster.open(almanac.home().resolve("data"));
         PointerService.format(cluster.config(), cluster.config().nodes().getFirst());

@@ -1,7 +1,7 @@
 package almanac.cli;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import java.io.IOException;
@@ -41,7 +41,7 @@ record SharedCluster(Installation almanac, LocalCluster nodes) implements AutoCl
         try {
             Path home = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "cluster-");
             Installation almanac = Installation.in(home);
-            Installation.Result up = almanac.run("up --dir data --port " + Ports.findFree());
+            Installation.Result up = almanac.run("up --dir data --port " + FreePorts.find());
             SharedCluster shared = new SharedCluster(almanac, LocalCluster.open(home.resolve("data")));
             Runtime.getRuntime().addShutdownHook(new Thread(shared::close));
             up.expect(Exit.OK);

@@ -3,8 +3,8 @@ package almanac.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,7 +24,7 @@ class SmallBuilderTest {
         Files.write(home.resolve("wide.parquet"), parquetWithLongFooter());
         Installation.Result up = almanac.start(
                         Map.of("ALMANAC_BUILD_JAVA_OPTIONS", "-Xmx256m"),
-                        "up --dir data --stores 1 --serving 1 --builders 1 --committers 1 --port " + Ports.findFree())
+                        "up --dir data --stores 1 --serving 1 --builders 1 --committers 1 --port " + FreePorts.find())
                 .finish();
         try {
             up.expect(Exit.OK);

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import almanac.cli.cluster.Folders;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.cluster.Membership;
-import almanac.cli.cluster.Ports;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.server.backup.Backup;
@@ -42,7 +42,7 @@ class StoreRemovalTest {
     @BeforeEach
     void start(@TempDir Path home) throws Exception {
         almanac = Installation.in(home);
-        almanac.ok("cluster init --dir data --port " + Ports.findFree() + " 127.0.0.1=pointer,commit,build,serve"
+        almanac.ok("cluster init --dir data --port " + FreePorts.find() + " 127.0.0.1=pointer,commit,build,serve"
                 + " 127.0.0.1=store".repeat(4));
         ClusterConfig config = cluster().config();
         PointerService.format(config, config.nodes().getFirst());

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.client.Almanac;
 import almanac.client.Authorities;
@@ -16,6 +16,7 @@ import almanac.client.TableName;
 import almanac.client.UnavailableException;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
 import almanac.server.config.TlsFiles;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
@@ -45,7 +46,7 @@ class TlsClusterTest {
     void theMainJobRunsOverTlsAndNoPortSpeaksPlaintext(@TempDir Path home) throws Exception {
         Installation cli = Installation.in(home);
         // Three processes with several roles each use every kind of connection, and start sooner than thirteen.
-        cli.ok("cluster init --tls --dir data --port " + Ports.findFree()
+        cli.ok("cluster init --tls --dir data --port " + FreePorts.find()
                 + " 127.0.0.1=pointer,store,serve 127.0.0.1=pointer,store,commit 127.0.0.1=pointer,store,build");
         LocalCluster cluster = LocalCluster.open(home.resolve("data"));
         ClusterConfig config = cluster.config();
@@ -104,7 +105,7 @@ class TlsClusterTest {
     @Test
     void respClientThatClosesItsSideGetsEveryReply(@TempDir Path home) throws Exception {
         Installation.in(home)
-                .ok("cluster init --tls --dir data --port " + Ports.findFree()
+                .ok("cluster init --tls --dir data --port " + FreePorts.find()
                         + " 127.0.0.1=pointer,store,commit,build,serve");
         LocalCluster cluster = LocalCluster.open(home.resolve("data"));
         ClusterConfig config = cluster.config();

@@ -3,15 +3,15 @@ package almanac.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.cli.cluster.ClusterFiles;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.client.Almanac;
 import almanac.client.Csv;
 import almanac.client.Table;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.pointer.PointerService;
 import java.io.IOException;
@@ -39,7 +39,7 @@ class WrongDisksTest {
                 List.of(
                         new ClusterFiles.Member("127.0.0.1", List.of(Role.STORE, Role.COMMIT, Role.BUILD, Role.SERVE)),
                         new ClusterFiles.Member("127.0.0.1", List.of(Role.POINTER))),
-                Ports.findFree(),
+                FreePorts.find(),
                 Map.of("history_seconds", "5"));
         pointer = config.nodes().getLast();
         PointerService.format(config, pointer);

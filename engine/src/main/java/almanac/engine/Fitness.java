@@ -1,6 +1,8 @@
 package almanac.engine;
 
 import almanac.engine.cluster.Members;
+import almanac.engine.core.Role;
+import almanac.engine.node.Node;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

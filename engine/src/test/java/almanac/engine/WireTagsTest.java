@@ -3,7 +3,7 @@ package almanac.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.cluster.Call;
-import almanac.engine.commit.Outcome;
+import almanac.engine.protocol.Outcome;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.tngtech.archunit.core.domain.JavaClass;

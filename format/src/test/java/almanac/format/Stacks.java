@@ -2,6 +2,21 @@ package almanac.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.format.bytes.Address;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Key;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Row;
+import almanac.format.keyed.Entry;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.FileSet;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.keyed.KeyedFileBuffer;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.OpenLayer;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.RunBuffer;
+import almanac.format.keyed.Slice;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +27,7 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
 
 /** Builds keyed files and layers from plain maps. */
-final class Stacks {
+public final class Stacks {
     private Stacks() {}
 
     /** From a small alphabet, so that layers share keys; some are longer than a word, and some not ASCII. */
@@ -23,20 +38,20 @@ final class Stacks {
                 .as(String::concat);
     }
 
-    static Arbitrary<Map<String, String>> rows() {
+    public static Arbitrary<Map<String, String>> rows() {
         return Arbitraries.maps(keys(), Arbitraries.strings().withChars("xé").ofMaxLength(200))
                 .ofMaxSize(60);
     }
 
-    static Key key(KeyHash hash, String text) {
+    public static Key key(KeyHash hash, String text) {
         return Key.of(hash, text.getBytes(UTF_8));
     }
 
-    static byte[] bytes(FileRef file) {
+    public static byte[] bytes(FileRef file) {
         return ((Address.Inline) file.address()).bytes();
     }
 
-    static FileSet data(Map<String, String> rows, KeyHash hash, int bits, boolean filtered) {
+    public static FileSet data(Map<String, String> rows, KeyHash hash, int bits, boolean filtered) {
         KeyedFileBuffer buffer = new KeyedFileBuffer();
         return new FileSet(partitions(rows.keySet(), hash, bits, keys -> {
             keys.forEach(key -> buffer.add(key, Cells.encode(List.of("from the file", rows.get(key.text())))));
@@ -45,7 +60,7 @@ final class Stacks {
     }
 
     /** A table of these has two cells. An empty value stands for a deletion, and see {@link #entry}. */
-    static Run run(Map<String, String> edits, long version, KeyHash hash, int bits) {
+    public static Run run(Map<String, String> edits, long version, KeyHash hash, int bits) {
         RunBuffer buffer = new RunBuffer();
         return RunBuffer.toRun(partitions(edits.keySet(), hash, bits, keys -> {
             for (Key key : keys) {
@@ -67,7 +82,7 @@ final class Stacks {
         return value.equals("clear") ? Entry.clear(version, 2) : Entry.put(version, Row.of(List.of("put", value)));
     }
 
-    static List<OpenLayer> open(List<Layer> layers) {
+    public static List<OpenLayer> open(List<Layer> layers) {
         return layers.stream()
                 .map(layer -> OpenLayer.of(layer, file -> KeyedFile.of(bytes(file))))
                 .toList();

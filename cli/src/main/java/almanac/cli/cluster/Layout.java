@@ -1,7 +1,9 @@
 package almanac.cli.cluster;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
+import almanac.server.config.ClusterException;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +34,7 @@ public record Layout(
         settings = Map.copyOf(settings);
     }
 
-    /** The default cluster, which survives the loss of any one node. {@link Ports#findFree} gives a port. */
+    /** The default cluster, which survives the loss of any one node. {@link FreePorts#find} gives a port. */
     public static Layout standard(int firstPort) {
         return new Layout(firstPort, 3, 3, 2, 2, Map.of(), null);
     }

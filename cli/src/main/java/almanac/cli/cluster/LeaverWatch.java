@@ -1,6 +1,7 @@
 package almanac.cli.cluster;
 
 import almanac.client.JsonTree;
+import almanac.server.config.ClusterException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

@@ -1,10 +1,14 @@
 package almanac.cli.cluster;
 
 import almanac.client.Authorities;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
 import almanac.server.config.TlsFiles;
+import almanac.server.node.NodeFolder;
 import almanac.server.pointer.PointerService;
 import java.io.File;
 import java.io.IOException;

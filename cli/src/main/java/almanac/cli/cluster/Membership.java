@@ -6,13 +6,16 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 
 import almanac.client.JsonTree;
-import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.StoreLists;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
 import almanac.server.net.PeerNetwork;
 import almanac.server.node.OperatorMap;
 import almanac.server.store.Leavers;

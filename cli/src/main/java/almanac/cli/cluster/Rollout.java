@@ -1,10 +1,12 @@
 package almanac.cli.cluster;
 
 import almanac.client.JsonTree;
-import almanac.engine.Role;
 import almanac.engine.catalog.Placement;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;

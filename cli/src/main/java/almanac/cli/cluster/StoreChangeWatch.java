@@ -3,6 +3,7 @@ package almanac.cli.cluster;
 import almanac.client.JsonTree;
 import almanac.engine.catalog.StoreLists;
 import almanac.engine.port.StoreNodes;
+import almanac.server.config.ClusterException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package almanac.cli.cluster;
 
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -1,9 +1,9 @@
 package almanac.cli.demo;
 
 import almanac.cli.cluster.Folders;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Text;
@@ -40,7 +40,7 @@ public final class DemoCommand implements Callable<Integer> {
         if (rows < FEWEST_ROWS) {
             throw new Failure(Exit.USAGE, "--rows must be at least " + FEWEST_ROWS);
         }
-        Layout layout = Layout.standard(port != null ? port : Ports.findFree());
+        Layout layout = Layout.standard(port != null ? port : FreePorts.find());
         LocalCluster cluster = LocalCluster.create(Files.createTempDirectory("almanac-demo-"), layout);
         // A hook, since it also runs after Ctrl-C.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster), "demo-cleanup"));

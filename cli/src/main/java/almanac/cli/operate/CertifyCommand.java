@@ -1,10 +1,10 @@
 package almanac.cli.operate;
 
-import almanac.cli.cluster.ClusterFiles;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.PrivateAuthority;
 import almanac.server.config.TlsFiles;

@@ -1,17 +1,17 @@
 package almanac.cli.operate;
 
-import almanac.cli.cluster.ClusterFiles;
-import almanac.cli.cluster.ClusterFiles.Member;
-import almanac.cli.cluster.NodeFolder;
-import almanac.cli.cluster.Ports;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Text;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
+import almanac.server.config.ClusterFiles.Member;
 import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
 import almanac.server.identity.Admission;
+import almanac.server.node.NodeFolder;
 import almanac.server.pointer.PointerService;
 import java.io.Closeable;
 import java.io.IOException;

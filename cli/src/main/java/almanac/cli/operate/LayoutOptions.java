@@ -1,7 +1,7 @@
 package almanac.cli.operate;
 
 import almanac.cli.cluster.Layout;
-import almanac.cli.cluster.Ports;
+import almanac.server.config.Ports;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;

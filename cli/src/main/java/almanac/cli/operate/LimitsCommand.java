@@ -5,7 +5,7 @@ import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Text;
 import almanac.client.Almanac;
 import almanac.client.JsonTree;
-import almanac.engine.quota.Limit;
+import almanac.engine.core.Limit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

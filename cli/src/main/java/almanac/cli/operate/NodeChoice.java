@@ -1,7 +1,7 @@
 package almanac.cli.operate;
 
-import almanac.cli.cluster.ClusterFiles;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterFiles;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 

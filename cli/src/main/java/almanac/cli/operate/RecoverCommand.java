@@ -1,6 +1,5 @@
 package almanac.cli.operate;
 
-import almanac.cli.cluster.ClusterException;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
 import almanac.cli.terminal.ClusterFolder;
@@ -9,10 +8,11 @@ import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
 import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.Text;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.backup.Recovery;
 import almanac.server.backup.Tally;
 import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
 import almanac.server.config.KnownSettings;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.TlsFiles;

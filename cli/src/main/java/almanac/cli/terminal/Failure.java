@@ -1,11 +1,11 @@
 package almanac.cli.terminal;
 
-import almanac.cli.cluster.ClusterException;
 import almanac.client.AlmanacClientException;
 import almanac.client.OutcomeUnknownException;
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.server.backup.BackupException;
+import almanac.server.config.ClusterException;
 import almanac.server.identity.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,7 @@ import almanac.cli.terminal.KeyOptions;
 import almanac.client.OnClash;
 import almanac.client.UploadOptions;
 import almanac.client.UploadOptions.Duplicates;
-import almanac.engine.port.FileFormat;
+import almanac.engine.core.FileFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

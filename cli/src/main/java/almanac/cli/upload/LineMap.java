@@ -1,6 +1,6 @@
 package almanac.cli.upload;
 
-import almanac.server.csv.Header;
+import almanac.readers.csv.Header;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;

@@ -9,7 +9,7 @@ import almanac.client.Table;
 import almanac.client.Upload;
 import almanac.client.UploadOptions;
 import almanac.client.UploadResult;
-import almanac.engine.Limits;
+import almanac.engine.core.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package almanac.cli.upload;
 import almanac.cli.terminal.Progress;
 import almanac.cli.terminal.Text;
 import almanac.client.Csv;
-import almanac.server.csv.Slice;
+import almanac.readers.csv.Slice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,6 +1,6 @@
 package almanac.cli.upload;
 
-import almanac.server.csv.Slice;
+import almanac.readers.csv.Slice;
 import java.util.ArrayList;
 import java.util.List;
 

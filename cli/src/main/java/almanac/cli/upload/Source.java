@@ -1,9 +1,9 @@
 package almanac.cli.upload;
 
 import almanac.client.Csv;
-import almanac.engine.port.Encoding;
-import almanac.engine.port.FileFormat;
-import almanac.server.csv.OtherFormats;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.FileFormat;
+import almanac.readers.csv.OtherFormats;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,13 +2,13 @@ package almanac.cli.upload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.Limits;
+import almanac.engine.core.Limits;
 import almanac.engine.port.RowParser.Dialect;
-import almanac.server.csv.Header;
-import almanac.server.csv.HeaderSearch;
-import almanac.server.csv.RecordCutter;
-import almanac.server.csv.Slice;
-import almanac.server.csv.TextInput;
+import almanac.readers.csv.Header;
+import almanac.readers.csv.HeaderSearch;
+import almanac.readers.csv.RecordCutter;
+import almanac.readers.csv.Slice;
+import almanac.readers.csv.TextInput;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;

@@ -16,7 +16,7 @@ import almanac.client.UnavailableException;
 import almanac.client.Upload;
 import almanac.client.UploadResult;
 import almanac.client.UploadStatus;
-import almanac.engine.port.FileFormat;
+import almanac.engine.core.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,9 +3,9 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,7 +48,7 @@ class GrownNodesTest {
     void everyWriteToATableGetsItsRefusalAgain(@TempDir Path home) throws Exception {
         Path folder = home.resolve("cluster");
         LocalCluster small = LocalCluster.create(
-                folder, new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
+                folder, new Layout(FreePorts.find(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
         Http builder =
                 new Http(small.config().node("build-1").url(), small.config().adminToken(), Map.of());
         try {

@@ -2,9 +2,9 @@ package almanac.cli.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -20,7 +20,7 @@ class LargeRepliesTest {
     void replyThatWasNotChargedBeforehandIsRefusedIfThereIsNoRoomToHoldIt(@TempDir Path folder) throws Exception {
         LocalCluster nodes = LocalCluster.create(
                 folder.resolve("cluster"),
-                new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
+                new Layout(FreePorts.find(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
         try {
             nodes.up();
             Http admin = new Http(

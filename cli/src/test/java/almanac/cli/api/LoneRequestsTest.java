@@ -5,9 +5,9 @@ import static java.util.Collections.nCopies;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.reference.KnownBug;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
@@ -210,7 +210,7 @@ class LoneRequestsTest {
     private static LocalCluster withSmallBudgets(Path folder) throws IOException {
         return LocalCluster.create(
                 folder.resolve("cluster"),
-                new Layout(Ports.findFree(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
+                new Layout(FreePorts.find(), 1, 1, 1, 1, Map.of("budget_megabytes", "32"), null));
     }
 
     private static List<String> keys(int found, int longAndMissing) {

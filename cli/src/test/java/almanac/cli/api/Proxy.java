@@ -3,10 +3,10 @@ package almanac.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import almanac.cli.cluster.ClusterFiles;
-import almanac.cli.cluster.Ports;
+import almanac.cli.cluster.FreePorts;
 import almanac.client.Authorities;
-import almanac.engine.Role;
+import almanac.engine.core.Role;
+import almanac.server.config.ClusterFiles;
 import almanac.server.config.TlsFiles;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -38,7 +38,7 @@ record Proxy(Process process, URI url, SSLContext trust) implements AutoCloseabl
             """;
 
     static Proxy nginx(URI node, Path folder, UnaryOperator<String> change) throws IOException, InterruptedException {
-        int port = Ports.findFree();
+        int port = FreePorts.find();
         TlsFiles tls = certify(folder, port);
         String shipped = Files.readString(Path.of("../deploy/nginx.conf"));
         assertThat(shipped).contains("server 127.0.0.1:7410;", "listen 443 ");
@@ -53,7 +53,7 @@ record Proxy(Process process, URI url, SSLContext trust) implements AutoCloseabl
 
     /** Its TLS offers HTTP/2 unless the configuration says otherwise, as that of newer releases does. */
     static Proxy haproxy(URI node, Path folder, UnaryOperator<String> change) throws IOException, InterruptedException {
-        int port = Ports.findFree();
+        int port = FreePorts.find();
         TlsFiles tls = certify(folder, port);
         Path pem = Files.writeString(
                 folder.resolve("haproxy.pem"), Files.readString(tls.certificate()) + Files.readString(tls.key()));

@@ -1,9 +1,9 @@
 package almanac.cli.api;
 
 import almanac.cli.cluster.Folders;
+import almanac.cli.cluster.FreePorts;
 import almanac.cli.cluster.Layout;
 import almanac.cli.cluster.LocalCluster;
-import almanac.cli.cluster.Ports;
 import almanac.server.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,7 +47,7 @@ final class SharedCluster implements AutoCloseable {
         try {
             nodes = LocalCluster.create(
                     Files.createTempDirectory("almanac-api").resolve("cluster"),
-                    new Layout(Ports.findFree(), 2, 1, 1, 1, settings, null));
+                    new Layout(FreePorts.find(), 2, 1, 1, 1, settings, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,9 +3,9 @@ package almanac.cli.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.format.Cells;
-import almanac.format.Schema;
-import almanac.server.parquet.ParquetExport;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Schema;
+import almanac.readers.parquet.ParquetExport;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

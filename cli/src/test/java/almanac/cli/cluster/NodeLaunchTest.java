@@ -3,7 +3,7 @@ package almanac.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.net.URI;

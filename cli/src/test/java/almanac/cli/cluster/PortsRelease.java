@@ -15,12 +15,12 @@ public final class PortsRelease implements BeforeEachCallback, AfterEachCallback
 
     @Override
     public void beforeEach(ExtensionContext context) {
-        before = Set.copyOf(Ports.RESERVATIONS);
+        before = Set.copyOf(FreePorts.RESERVATIONS);
     }
 
     @Override
     public void afterEach(ExtensionContext context) {
-        Ports.RESERVATIONS.stream().filter(port -> !before.contains(port)).forEach(DatagramSocket::close);
-        Ports.RESERVATIONS.retainAll(before);
+        FreePorts.RESERVATIONS.stream().filter(port -> !before.contains(port)).forEach(DatagramSocket::close);
+        FreePorts.RESERVATIONS.retainAll(before);
     }
 }

@@ -7,6 +7,6 @@ import org.junit.jupiter.api.RepeatedTest;
 class PortsReleaseTest {
     @RepeatedTest(60)
     void moreTestsThanThereAreBlocksEachGetOne() {
-        assertThat(Ports.findFree()).isBetween(10_000, 19_999);
+        assertThat(FreePorts.find()).isBetween(10_000, 19_999);
     }
 }

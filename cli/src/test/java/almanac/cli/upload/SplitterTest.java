@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import almanac.engine.core.Encoding;
 import almanac.engine.port.CsvLayout;
-import almanac.engine.port.Encoding;
 import almanac.engine.port.RowParser.Dialect;
-import almanac.server.csv.CsvFault;
-import almanac.server.csv.Slice;
-import almanac.server.http.CsvOptions;
+import almanac.readers.csv.CsvFault;
+import almanac.readers.csv.Slice;
+import almanac.readers.options.CsvOptions;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;

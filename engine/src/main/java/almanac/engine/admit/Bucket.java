@@ -8,13 +8,13 @@ import java.util.concurrent.atomic.AtomicReference;
  * A token bucket that holds one second's worth. A request of any size passes while there is no debt, so a large batch is
  * paid for afterwards and never starves. Any thread: it takes no lock, on which an engine task would give way.
  */
-final class Bucket {
+public final class Bucket {
     private record Level(double tokens, long atMillis) {}
 
     private final AtomicReference<Level> level = new AtomicReference<>(new Level(Double.MAX_VALUE, Long.MIN_VALUE / 2));
 
     /** Returns 0 if the tokens were taken, and otherwise the milliseconds until they can be. */
-    long take(long tokens, long perSecond, long nowMillis) {
+    public long take(long tokens, long perSecond, long nowMillis) {
         while (true) {
             Level was = requireNonNull(level.get());
             long atMillis = Math.max(nowMillis, was.atMillis());

@@ -1,7 +1,7 @@
 package almanac.engine.admit;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
 import java.util.Map;

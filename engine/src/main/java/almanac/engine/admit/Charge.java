@@ -1,7 +1,7 @@
 package almanac.engine.admit;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Limits;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Limits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -128,7 +128,7 @@ public final class Charge implements AutoCloseable {
         return bytes.get() == CLOSED;
     }
 
-    AlmanacException refusal() {
+    public AlmanacException refusal() {
         return budget.refusal();
     }
 

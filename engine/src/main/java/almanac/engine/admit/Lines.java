@@ -1,6 +1,6 @@
 package almanac.engine.admit;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package almanac.engine.admit;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
 
 /**
  * That work never fits is the verdict of one node. Heaps differ, so another may save a write that this one can't hold. It is

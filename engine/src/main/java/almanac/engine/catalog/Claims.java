@@ -1,13 +1,12 @@
 package almanac.engine.catalog;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.PointerStore;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
-import almanac.format.FileRef;
+import almanac.format.keyed.FileRef;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.HashSet;
 import java.util.Set;

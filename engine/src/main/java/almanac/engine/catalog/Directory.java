@@ -1,11 +1,11 @@
 package almanac.engine.catalog;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package almanac.engine.catalog;
 
-import almanac.engine.Cbor;
+import almanac.engine.core.Cbor;
 import java.util.function.Function;
 
 /**

@@ -1,6 +1,6 @@
 package almanac.engine.catalog;
 
-import almanac.engine.Settings;
+import almanac.engine.core.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package almanac.engine.catalog;
 
-import almanac.engine.Ids;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;

@@ -1,7 +1,7 @@
 package almanac.engine.catalog;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,10 +2,11 @@ package almanac.engine.catalog;
 
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.Role;
-import almanac.engine.TableName;
 import almanac.engine.cluster.Members;
 import almanac.engine.cluster.Zones;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,9 +1,9 @@
 package almanac.engine.catalog;
 
-import almanac.format.Decoder;
-import almanac.format.Encoder;
-import almanac.format.FileRef;
-import almanac.format.Table;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
+import almanac.format.snapshot.Table;
 import java.util.OptionalLong;
 
 /**

@@ -1,6 +1,6 @@
 package almanac.engine.catalog;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Scheduler;
 
 /**

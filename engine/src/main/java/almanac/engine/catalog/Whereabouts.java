@@ -1,6 +1,6 @@
 package almanac.engine.catalog;
 
-import almanac.engine.TableName;
+import almanac.engine.core.TableName;
 import java.util.List;
 
 /** Whether a table exists, and which serving nodes hold it if so. */

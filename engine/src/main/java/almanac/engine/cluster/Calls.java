@@ -1,17 +1,17 @@
 package almanac.engine.cluster;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Cbor;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.Problem;
 import almanac.engine.admit.Budget;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Peers;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Permits;
-import almanac.format.Decoder;
-import almanac.format.Encoder;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Arrays;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package almanac.engine.cluster;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import java.util.List;
 
 /**

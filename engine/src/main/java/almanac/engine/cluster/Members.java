@@ -3,12 +3,12 @@ package almanac.engine.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.port.Scheduler;
 import almanac.engine.task.Signal;
-import almanac.format.KeyHash;
+import almanac.format.cells.KeyHash;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package almanac.engine.cluster;
 
-import almanac.engine.Caller;
+import almanac.engine.core.Caller;
 import almanac.engine.port.Scheduler;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package almanac.engine.commit;
 
-import almanac.engine.Node;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Versioned;
-import almanac.format.Base;
+import almanac.engine.node.Node;
+import almanac.format.snapshot.Base;
 import java.util.List;
 
 /** A table's settings and holders, as a part of a draft's swap. */

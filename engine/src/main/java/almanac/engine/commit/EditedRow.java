@@ -2,12 +2,13 @@ package almanac.engine.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.Problem;
-import almanac.format.KeyKind;
-import almanac.format.Schema;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.engine.protocol.Edit;
+import almanac.format.cells.KeyKind;
+import almanac.format.cells.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,17 +1,18 @@
 package almanac.engine.commit;
 
-import almanac.engine.access.Tenant;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.SmallFile;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadOptions;
 import almanac.engine.storage.Damage;
-import almanac.engine.upload.SmallFile;
-import almanac.engine.upload.Upload;
-import almanac.engine.upload.UploadOptions;
-import almanac.format.Base;
-import almanac.format.Commit;
-import almanac.format.Schema;
-import almanac.format.Snapshot;
-import almanac.format.Table;
+import almanac.engine.tenant.Tenant;
+import almanac.format.cells.Schema;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Snapshot;
+import almanac.format.snapshot.Table;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,9 @@
 package almanac.engine.commit;
 
 import almanac.engine.port.PointerStore;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Remembered;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,10 @@
 package almanac.engine.commit;
 
 import almanac.engine.port.ObjectStore.Relief;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Write;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

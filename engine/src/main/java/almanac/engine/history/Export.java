@@ -1,12 +1,11 @@
 package almanac.engine.history;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Node;
 import almanac.engine.admit.Charge;
 import almanac.engine.catalog.Claims;
-import almanac.engine.storage.TableScan;
-import almanac.format.Records;
-import almanac.format.Table;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.node.Node;
+import almanac.format.keyed.Records;
+import almanac.format.snapshot.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

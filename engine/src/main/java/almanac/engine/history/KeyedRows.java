@@ -2,19 +2,19 @@ package almanac.engine.history;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.Node;
-import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
-import almanac.engine.admit.Portions;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.storage.FileRows;
 import almanac.engine.storage.LayerReader;
-import almanac.format.Key;
-import almanac.format.KeyKind;
-import almanac.format.RangeLookup;
-import almanac.format.Run;
-import almanac.format.Table;
-import almanac.format.Value;
+import almanac.engine.storage.Portions;
+import almanac.format.cells.Key;
+import almanac.format.cells.KeyKind;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.Value;
+import almanac.format.snapshot.Table;
+import almanac.format.view.RangeLookup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package almanac.engine.history;
 
 import almanac.engine.admit.Charge;
-import almanac.format.Layer;
-import almanac.format.RowSet;
-import almanac.format.Schema;
-import almanac.format.Table;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Layer;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.Table;
 import java.util.List;
 
 /** Sizes a page by its reply, in which every row repeats the columns' names, and charges for it before it is read. */

@@ -1,9 +1,9 @@
 package almanac.engine.history;
 
-import almanac.engine.TableName;
+import almanac.engine.core.TableName;
 import almanac.engine.port.Scheduler;
-import almanac.format.FileRef;
-import almanac.format.Table;
+import almanac.format.keyed.FileRef;
+import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

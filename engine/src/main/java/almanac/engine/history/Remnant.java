@@ -1,16 +1,16 @@
 package almanac.engine.history;
 
-import almanac.engine.Ids;
-import almanac.engine.Node;
-import almanac.engine.TableName;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
-import almanac.format.Address;
-import almanac.format.Decoder;
-import almanac.format.Encoder;
-import almanac.format.FileRef;
-import almanac.format.Run;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Run;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

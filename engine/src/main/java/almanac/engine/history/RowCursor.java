@@ -1,6 +1,6 @@
 package almanac.engine.history;
 
-import almanac.engine.Page;
+import almanac.engine.core.Page;
 
 /**
  * Where a listing of rows goes on. A place means something only in one set of row files, and a fold or a purge brings

@@ -1,12 +1,12 @@
 package almanac.engine.history;
 
-import almanac.engine.Node;
-import almanac.engine.Page;
+import almanac.engine.core.Page;
+import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
-import almanac.format.KeyHash;
-import almanac.format.Layer;
-import almanac.format.MergeCursor;
-import almanac.format.Slice;
+import almanac.format.cells.KeyHash;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package almanac.engine.history;
 
-import almanac.format.Cells;
-import almanac.format.Schema;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Schema;
 import java.util.AbstractMap;
 import java.util.Set;
 

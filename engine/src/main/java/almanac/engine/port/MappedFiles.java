@@ -1,11 +1,11 @@
 package almanac.engine.port;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.format.FileRef;
-import almanac.format.KeyedFile;
-import almanac.format.Output;
-import almanac.format.RowGroups;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.format.bytes.Output;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.rows.RowGroups;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

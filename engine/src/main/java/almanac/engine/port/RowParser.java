@@ -1,7 +1,8 @@
 package almanac.engine.port;
 
-import almanac.engine.Limits;
-import almanac.format.Schema;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.Limits;
+import almanac.format.cells.Schema;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;

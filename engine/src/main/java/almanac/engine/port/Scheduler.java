@@ -1,8 +1,7 @@
 package almanac.engine.port;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.task.Troubles;
-import almanac.format.CorruptFileException;
+import almanac.engine.core.AlmanacException;
+import almanac.format.bytes.CorruptFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

@@ -1,6 +1,6 @@
 package almanac.engine.storage;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import java.util.LinkedHashMap;
 import java.util.concurrent.CompletableFuture;

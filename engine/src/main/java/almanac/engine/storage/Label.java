@@ -1,7 +1,7 @@
 package almanac.engine.storage;
 
-import almanac.engine.TableName;
-import almanac.format.Address;
+import almanac.engine.core.TableName;
+import almanac.format.bytes.Address;
 
 /**
  * Says whose runs an owner's objects are, so that a purge finds those that no snapshot names any more. It is saved before

@@ -1,9 +1,9 @@
 package almanac.engine.storage;
 
-import almanac.format.FileRef;
-import almanac.format.IndexedRows;
-import almanac.format.KeyedFile;
-import almanac.format.RowSet;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package almanac.engine.storage;
 
-import almanac.engine.Ids;
-import almanac.format.Address;
+import almanac.engine.catalog.Ids;
+import almanac.format.bytes.Address;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -16,7 +16,7 @@ public final class ObjectNames {
     private static final char FORM = 'x';
 
     /** Set in the sequence of a difference's file. No writer counts so far. */
-    static final long DIFFERENCE_BIT = 1L << 31;
+    public static final long DIFFERENCE_BIT = 1L << 31;
 
     private ObjectNames() {}
 

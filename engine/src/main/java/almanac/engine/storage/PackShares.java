@@ -1,8 +1,8 @@
 package almanac.engine.storage;
 
-import almanac.engine.Sha256;
-import almanac.format.Address;
-import almanac.format.FileRef;
+import almanac.engine.core.Sha256;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,14 +1,14 @@
 package almanac.engine.storage;
 
-import almanac.engine.Limits;
-import almanac.engine.Role;
-import almanac.engine.Settings;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Role;
+import almanac.engine.core.Settings;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
 import com.fasterxml.jackson.annotation.JsonTypeName;

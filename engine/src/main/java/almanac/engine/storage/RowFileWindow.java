@@ -2,9 +2,9 @@ package almanac.engine.storage;
 
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Scheduler;
-import almanac.format.FileRef;
-import almanac.format.Records;
-import almanac.format.RowFile;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Records;
+import almanac.format.rows.RowFile;
 import java.util.function.Consumer;
 
 /**

@@ -1,13 +1,13 @@
 package almanac.engine.storage;
 
-import almanac.engine.Settings;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.core.Settings;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.Scheduler;
-import almanac.format.Base;
-import almanac.format.FileRef;
-import almanac.format.Snapshot;
-import almanac.format.Table;
+import almanac.format.keyed.FileRef;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Snapshot;
+import almanac.format.snapshot.Table;
 import org.jspecify.annotations.Nullable;
 
 /** Reads snapshots. */

@@ -1,9 +1,10 @@
 package almanac.engine.task;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Scheduler;
-import almanac.format.CorruptFileException;
+import almanac.engine.port.Troubles;
+import almanac.format.bytes.CorruptFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package almanac.engine.upload;
 
-import almanac.engine.Node;
+import almanac.engine.node.Node;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

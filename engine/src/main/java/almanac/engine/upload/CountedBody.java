@@ -1,11 +1,12 @@
 package almanac.engine.upload;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
-import almanac.engine.commit.Outcome.BytesRead;
-import almanac.engine.commit.Outcome.BytesRead.Rest;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import almanac.engine.port.Body;
 import almanac.engine.port.Scheduler;
+import almanac.engine.protocol.Outcome.BytesRead;
+import almanac.engine.protocol.Outcome.BytesRead.Rest;
+import almanac.engine.protocol.Upload;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;

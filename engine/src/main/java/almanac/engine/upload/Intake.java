@@ -1,15 +1,16 @@
 package almanac.engine.upload;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Node;
 import almanac.engine.admit.NodeLimit;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.node.Node;
 import almanac.engine.port.Body;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
-import almanac.format.InertCells;
-import almanac.format.Schema;
-import almanac.format.Table;
+import almanac.engine.protocol.Upload;
+import almanac.format.cells.InertCells;
+import almanac.format.cells.Schema;
+import almanac.format.snapshot.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

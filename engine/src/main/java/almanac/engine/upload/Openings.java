@@ -2,6 +2,8 @@ package almanac.engine.upload;
 
 import almanac.engine.admit.Budget;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadHead;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

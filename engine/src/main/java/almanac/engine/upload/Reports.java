@@ -1,20 +1,20 @@
 package almanac.engine.upload;
 
-import almanac.engine.Node;
-import almanac.engine.Page;
-import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
-import almanac.engine.commit.Outcome;
+import almanac.engine.core.Page;
+import almanac.engine.core.TableName;
 import almanac.engine.history.History;
 import almanac.engine.history.PageCost;
 import almanac.engine.history.Scans;
-import almanac.engine.rewrite.Relisting;
-import almanac.format.Fate;
-import almanac.format.Layer;
-import almanac.format.MergeCursor;
-import almanac.format.Run;
-import almanac.format.Schema;
-import almanac.format.Table;
+import almanac.engine.node.Node;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.rebase.Relisting;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.Run;
+import almanac.format.rule.Fate;
+import almanac.format.snapshot.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package almanac.engine.upload;
 
-import almanac.engine.Sha256;
-import almanac.engine.commit.Outcome;
+import almanac.engine.core.Sha256;
 import almanac.engine.port.Body;
 import almanac.engine.port.Scheduler;
+import almanac.engine.protocol.Outcome;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.concurrent.CancellationException;

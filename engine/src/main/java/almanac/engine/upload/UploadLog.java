@@ -2,31 +2,41 @@ package almanac.engine.upload;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
-import almanac.engine.Limits;
-import almanac.engine.Node;
-import almanac.engine.Page;
-import almanac.engine.TableName;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
-import almanac.engine.catalog.EditPolicy;
+import almanac.engine.build.Arrivals;
+import almanac.engine.build.HeadStart;
+import almanac.engine.build.Likeness;
+import almanac.engine.build.PreviousFile;
+import almanac.engine.build.UploadWrites;
+import almanac.engine.build.Workshop;
+import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Versioned;
-import almanac.engine.commit.Operation;
-import almanac.engine.commit.Outcome;
-import almanac.engine.commit.Remembered;
-import almanac.engine.commit.Request;
-import almanac.engine.commit.Writes;
+import almanac.engine.copy.Staging;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Page;
+import almanac.engine.core.Request;
+import almanac.engine.core.TableName;
 import almanac.engine.history.History;
-import almanac.engine.quota.Quotas;
-import almanac.engine.rewrite.Rebased;
-import almanac.engine.serve.Staging;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.node.Node;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Part;
+import almanac.engine.protocol.Remembered;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadOptions;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.protocol.Writes;
+import almanac.engine.rebase.Rebased;
 import almanac.engine.storage.LocalTables;
-import almanac.engine.storage.ObjectWriter;
-import almanac.format.Fate;
-import almanac.format.Schema;
-import almanac.format.Table;
+import almanac.engine.tenant.Quotas;
+import almanac.format.cells.Schema;
+import almanac.format.rule.Fate;
+import almanac.format.snapshot.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +137,7 @@ public final class UploadLog {
         return running.size();
     }
 
-    UploadWrites writes() {
+    public UploadWrites writes() {
         return writes;
     }
 
@@ -138,7 +148,7 @@ public final class UploadLog {
         return charge.tryAdd(slotBytes()) ? charge : null;
     }
 
-    <T> T inSlot(TableName table, Supplier<T> work) {
+    public <T> T inSlot(TableName table, Supplier<T> work) {
         try (Charge _ = budget.charge(table.tenant(), slotBytes())) {
             return work.get();
         }

@@ -1,6 +1,7 @@
 package almanac.engine.upload;
 
-import almanac.engine.commit.Outcome;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Upload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

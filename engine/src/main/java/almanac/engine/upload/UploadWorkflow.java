@@ -1,39 +1,56 @@
 package almanac.engine.upload;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.Node;
-import almanac.engine.Problem;
 import almanac.engine.admit.Charge;
+import almanac.engine.build.Arrivals;
+import almanac.engine.build.Compactor;
+import almanac.engine.build.DifferenceBuilder;
+import almanac.engine.build.DuplicateLines;
+import almanac.engine.build.FileBuilder;
+import almanac.engine.build.HeadStart;
+import almanac.engine.build.MergeBuilder;
+import almanac.engine.build.Repeats;
+import almanac.engine.build.RowFileJoiner;
+import almanac.engine.build.RowFileWriter;
+import almanac.engine.build.Workshop;
 import almanac.engine.catalog.Versioned;
-import almanac.engine.commit.Operation;
-import almanac.engine.commit.Outcome;
-import almanac.engine.port.Encoding;
+import almanac.engine.copy.Staging;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
-import almanac.engine.rewrite.Merged;
-import almanac.engine.rewrite.Rebased;
-import almanac.engine.rewrite.Rebaser;
-import almanac.engine.rewrite.Replacement;
-import almanac.engine.serve.Staging;
+import almanac.engine.protocol.ChangedExport;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Received;
+import almanac.engine.protocol.SmallFile;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.Comparison;
+import almanac.engine.rebase.Merged;
+import almanac.engine.rebase.Preview;
+import almanac.engine.rebase.Rebased;
+import almanac.engine.rebase.Rebaser;
+import almanac.engine.rebase.Replacement;
 import almanac.engine.storage.Damage;
 import almanac.engine.storage.Label;
-import almanac.engine.storage.ObjectWriter;
-import almanac.engine.upkeep.Compactor;
-import almanac.format.Address;
-import almanac.format.Base;
-import almanac.format.Commit;
-import almanac.format.FileChanges;
-import almanac.format.FileLayer;
-import almanac.format.FileRef;
-import almanac.format.KeyHash;
-import almanac.format.Layer;
-import almanac.format.Rename;
-import almanac.format.RowSet;
-import almanac.format.Run;
-import almanac.format.Schema;
-import almanac.format.Table;
+import almanac.format.bytes.Address;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Rename;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Run;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,7 +65,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Receive</b> ({@link Receiver}): the rows are packed into row files as they arrive. Each is saved and then
  *       fetched by the copies, while edits flow on.
  *   <li><b>Build</b> ({@link FileBuilder}): the copies index the row files. A small table is sorted instead, and a file
- *       that is much like the previous one becomes a {@link Difference}, as does a merge
+ *       that is much like the previous one becomes a difference ({@link DifferenceBuilder}), as does a merge
  *       ({@link MergeBuilder}).
  *   <li><b>Rebase</b>: the table's edits are rebased, with a {@link HeadStart} if they are many, then those that came meanwhile, and the copies finish fetching.
  *   <li><b>Commit</b>: the committer rebases the last few edits, and swaps the pointer and the upload's record as one.

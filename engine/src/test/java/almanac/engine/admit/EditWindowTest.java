@@ -2,8 +2,8 @@ package almanac.engine.admit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

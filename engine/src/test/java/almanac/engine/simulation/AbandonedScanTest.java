@@ -4,12 +4,12 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Node;
+import almanac.engine.history.TableScan;
+import almanac.engine.node.Node;
 import almanac.engine.storage.LocalTables;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
-import almanac.engine.storage.TableScan;
-import almanac.format.Records;
+import almanac.format.keyed.Records;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

@@ -3,9 +3,9 @@ package almanac.engine.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.core.AlmanacException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

@@ -2,17 +2,17 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
-import almanac.engine.Settings;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Placement;
-import almanac.engine.serve.Answer;
+import almanac.engine.clean.Sweep;
+import almanac.engine.core.Role;
+import almanac.engine.core.Settings;
+import almanac.engine.lookup.Answer;
+import almanac.engine.protocol.Part;
+import almanac.engine.protocol.Upload;
 import almanac.engine.storage.ObjectNames;
-import almanac.engine.upkeep.Sweep;
-import almanac.engine.upload.Part;
-import almanac.engine.upload.Upload;
-import almanac.format.Address;
-import almanac.format.Keys;
+import almanac.format.bytes.Address;
+import almanac.format.cells.Keys;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;

@@ -1,13 +1,13 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Caller;
-import almanac.engine.TableName;
-import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
-import almanac.engine.upload.RuleOptions;
-import almanac.engine.upload.UploadOptions;
-import almanac.engine.upload.UploadResult;
-import almanac.format.FileChanges;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.RuleOptions;
+import almanac.engine.protocol.UploadOptions;
+import almanac.engine.protocol.UploadResult;
+import almanac.format.snapshot.FileChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package almanac.engine.simulation;
 
-import almanac.engine.commit.Edit;
+import almanac.engine.protocol.Edit;
 import java.util.List;
 
 /** Edits that are sent as one request. */

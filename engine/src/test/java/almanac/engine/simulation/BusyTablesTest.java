@@ -5,8 +5,8 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.Role;
+import almanac.engine.protocol.Edit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,12 +3,12 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
 import almanac.engine.catalog.StoreLists;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.Role;
 import almanac.engine.port.StoreNodes;
+import almanac.engine.port.Troubles;
+import almanac.engine.protocol.Edit;
 import almanac.engine.task.Tasks;
-import almanac.engine.task.Troubles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,10 +2,10 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.port.MissingObjectException;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Role;
-import almanac.engine.Settings;
 import almanac.engine.cluster.Member;
+import almanac.engine.core.Role;
+import almanac.engine.core.Settings;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;

@@ -4,9 +4,9 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.serve.Answer;
-import almanac.engine.serve.Lookups;
-import almanac.format.Keys;
+import almanac.engine.lookup.Answer;
+import almanac.engine.lookup.Lookups;
+import almanac.format.cells.Keys;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

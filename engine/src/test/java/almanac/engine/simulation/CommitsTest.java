@@ -6,10 +6,10 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
-import almanac.engine.TableName;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.Edit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

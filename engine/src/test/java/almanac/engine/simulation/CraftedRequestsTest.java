@@ -4,11 +4,11 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.Cbor;
-import almanac.engine.ErrorCode;
-import almanac.engine.commit.Edit;
-import almanac.engine.port.Encoding;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
 import almanac.reference.Xxh3Twins;
 import java.util.List;
 import java.util.Map;

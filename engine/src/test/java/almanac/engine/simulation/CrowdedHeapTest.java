@@ -3,10 +3,10 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.TableName;
-import almanac.engine.commit.Edit;
-import almanac.engine.serve.Answer;
-import almanac.format.Keys;
+import almanac.engine.core.TableName;
+import almanac.engine.lookup.Answer;
+import almanac.engine.protocol.Edit;
+import almanac.format.cells.Keys;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

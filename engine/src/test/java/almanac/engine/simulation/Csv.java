@@ -2,11 +2,11 @@ package almanac.engine.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
-import almanac.engine.upload.Duplicates;
-import almanac.engine.upload.UploadOptions;
-import almanac.format.Schema;
+import almanac.engine.protocol.Duplicates;
+import almanac.engine.protocol.UploadOptions;
+import almanac.format.cells.Schema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -6,11 +6,11 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Ids;
-import almanac.engine.Role;
-import almanac.engine.TableName;
-import almanac.engine.commit.Edit;
-import almanac.engine.upload.Upload;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Upload;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

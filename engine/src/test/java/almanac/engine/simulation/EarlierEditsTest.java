@@ -5,11 +5,11 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.history.Reads;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
 import almanac.reference.Count;
 import almanac.reference.KnownBug;
 import almanac.reference.RuleCase;

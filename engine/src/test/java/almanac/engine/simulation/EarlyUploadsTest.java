@@ -4,10 +4,10 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.protocol.UploadResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

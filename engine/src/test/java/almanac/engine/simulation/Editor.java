@@ -1,9 +1,9 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Caller;
 import almanac.engine.Engine;
-import almanac.engine.catalog.EditPolicy;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.protocol.Edit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,13 @@
 package almanac.engine.simulation;
 
 import almanac.engine.Engine;
-import almanac.engine.TableName;
 import almanac.engine.admit.Charge;
+import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
-import almanac.format.Cells;
-import almanac.format.Decoder;
-import almanac.format.Encoder;
-import almanac.format.Schema;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

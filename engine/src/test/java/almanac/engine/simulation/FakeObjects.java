@@ -1,12 +1,12 @@
 package almanac.engine.simulation;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
-import almanac.format.Address;
-import almanac.format.FileRef;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

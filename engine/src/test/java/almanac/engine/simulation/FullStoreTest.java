@@ -5,9 +5,9 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
 import almanac.engine.storage.ObjectNames;
 import almanac.reference.KnownBug;
 import java.util.List;

@@ -1,7 +1,7 @@
 package almanac.engine.simulation;
 
-import almanac.engine.commit.Edit;
-import almanac.format.FileChanges;
+import almanac.engine.protocol.Edit;
+import almanac.format.snapshot.FileChanges;
 import almanac.reference.Edited;
 import almanac.reference.Place;
 import java.util.ArrayList;

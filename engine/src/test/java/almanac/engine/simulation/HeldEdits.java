@@ -3,10 +3,10 @@ package almanac.engine.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.Engine;
-import almanac.engine.Page;
-import almanac.engine.TableName;
+import almanac.engine.core.Page;
+import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
-import almanac.format.Schema;
+import almanac.format.cells.Schema;
 import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package almanac.engine.simulation;
 
-import almanac.engine.upload.UploadOptions;
+import almanac.engine.protocol.UploadOptions;
 import java.util.List;
 
 /** What a client's write asks for. */

@@ -5,11 +5,11 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
 import almanac.engine.catalog.Catalog;
-import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.catalog.Transaction;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -8,12 +8,12 @@ import static almanac.engine.simulation.Scene.starting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.port.Body;
-import almanac.engine.upload.Upload;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadResult;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;

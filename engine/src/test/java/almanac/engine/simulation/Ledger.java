@@ -1,13 +1,13 @@
 package almanac.engine.simulation;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
 import almanac.engine.catalog.Placement;
-import almanac.engine.commit.Edit;
-import almanac.engine.upload.UploadOptions;
-import almanac.format.Commit;
-import almanac.format.Schema;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadOptions;
+import almanac.format.cells.Schema;
+import almanac.format.snapshot.Commit;
 import almanac.reference.FileSize;
 import almanac.reference.Incoming;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package almanac.engine.simulation;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.Scheduler;
-import almanac.engine.rewrite.TooWideException;
-import almanac.engine.task.Troubles;
-import almanac.format.CorruptFileException;
+import almanac.engine.port.Troubles;
+import almanac.engine.rebase.TooWideException;
+import almanac.format.bytes.CorruptFileException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

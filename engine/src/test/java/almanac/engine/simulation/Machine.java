@@ -1,13 +1,13 @@
 package almanac.engine.simulation;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
-import almanac.engine.Node;
-import almanac.engine.Role;
 import almanac.engine.cluster.Member;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Role;
+import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.Peers;
-import almanac.format.Decoder;
+import almanac.format.bytes.Decoder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import almanac.engine.history.Remnant;
 import almanac.engine.storage.ObjectNames;
-import almanac.format.Address;
-import almanac.format.Decoder;
-import almanac.format.EntryBytes;
-import almanac.format.FileRef;
-import almanac.format.Layer;
-import almanac.format.Run;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.Decoder;
+import almanac.format.keyed.EntryBytes;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Run;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -2,9 +2,9 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.commit.Edit;
-import almanac.format.Schema;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
+import almanac.format.cells.Schema;
 import almanac.reference.Edited;
 import almanac.reference.FileSize;
 import java.util.HashMap;

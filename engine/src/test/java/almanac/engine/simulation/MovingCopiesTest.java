@@ -4,14 +4,14 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.Role;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Draining;
-import almanac.engine.catalog.EditPolicy;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
-import almanac.engine.quota.Crowding;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Role;
+import almanac.engine.tenant.Crowding;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;

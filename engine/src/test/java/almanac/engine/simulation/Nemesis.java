@@ -1,6 +1,6 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

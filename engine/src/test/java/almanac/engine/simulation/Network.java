@@ -1,7 +1,7 @@
 package almanac.engine.simulation;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package almanac.engine.simulation;
 
-import almanac.engine.upload.Duplicates;
-import almanac.engine.upload.RuleOptions;
-import almanac.engine.upload.UploadOptions;
+import almanac.engine.protocol.Duplicates;
+import almanac.engine.protocol.RuleOptions;
+import almanac.engine.protocol.UploadOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.engine.build.Outbox;
 import almanac.engine.port.Scheduler;
-import almanac.engine.upload.Outbox;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -3,11 +3,11 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Caller;
-import almanac.engine.catalog.EditPolicy;
-import almanac.engine.commit.Edit;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

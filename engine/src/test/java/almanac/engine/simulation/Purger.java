@@ -2,11 +2,11 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
-import almanac.engine.commit.Edit;
-import almanac.engine.commit.Outcome;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.Outcome;
 import almanac.reference.Edited;
 import java.util.List;
 import java.util.Map;

@@ -6,11 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
-import almanac.engine.port.Encoding;
-import almanac.engine.upload.UploadOptions;
+import almanac.engine.protocol.UploadOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

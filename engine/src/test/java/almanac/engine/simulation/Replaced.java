@@ -2,10 +2,10 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.rewrite.Rebased;
-import almanac.engine.upload.Preview;
-import almanac.engine.upload.UploadResult;
-import almanac.format.FileChanges;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.Preview;
+import almanac.engine.rebase.Rebased;
+import almanac.format.snapshot.FileChanges;
 import almanac.reference.Count;
 import almanac.reference.Edited;
 import almanac.reference.Incoming;

@@ -7,12 +7,12 @@ import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
-import almanac.engine.access.Grant;
-import almanac.engine.access.Tokens;
-import almanac.engine.commit.Edit;
-import almanac.engine.quota.Limit;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limit;
+import almanac.engine.protocol.Edit;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Tokens;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

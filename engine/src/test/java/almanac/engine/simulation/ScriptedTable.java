@@ -2,13 +2,13 @@ package almanac.engine.simulation;
 
 import static almanac.engine.simulation.Scene.TABLE;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Caller;
-import almanac.engine.catalog.EditPolicy;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
 import almanac.engine.history.Reads;
 import almanac.engine.port.Body;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
 import almanac.reference.Count;
 import almanac.reference.RuleCase;
 import java.util.HashMap;

@@ -2,9 +2,9 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.Role;
-import almanac.engine.catalog.EditPolicy;
+import almanac.engine.core.Caller;
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Role;
 import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;

@@ -5,10 +5,10 @@ import static almanac.engine.simulation.Scene.assertRefused;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
-import almanac.engine.commit.Edit;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
+import almanac.engine.protocol.UploadResult;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package almanac.engine.simulation;
 
-import almanac.engine.Settings;
 import almanac.engine.catalog.Placement;
+import almanac.engine.core.Settings;
 import almanac.engine.task.Tasks;
-import almanac.format.Terms;
+import almanac.format.rule.Terms;
 import java.util.Map;
 
 /** One seed's story: clients work through a storm, then the faults stop and everything must come to rest. */

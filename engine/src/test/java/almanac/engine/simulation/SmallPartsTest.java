@@ -3,11 +3,11 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.ErrorCode;
-import almanac.engine.port.Encoding;
-import almanac.engine.upload.UploadResult;
-import almanac.format.FileRef;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.UploadResult;
+import almanac.format.keyed.FileRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

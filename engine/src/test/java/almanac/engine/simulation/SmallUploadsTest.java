@@ -6,9 +6,9 @@ import static almanac.engine.simulation.Scene.file;
 import static almanac.engine.simulation.Scene.starting;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.UploadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package almanac.engine.simulation;
 
-import almanac.engine.KeyChoice;
-import almanac.engine.commit.Edit;
-import almanac.format.KeyKind.Match;
+import almanac.engine.core.KeyChoice;
+import almanac.engine.protocol.Edit;
+import almanac.format.cells.KeyKind.Match;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

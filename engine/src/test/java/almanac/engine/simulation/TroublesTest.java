@@ -3,9 +3,9 @@ package almanac.engine.simulation;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.port.Troubles;
 import almanac.engine.task.Tasks;
-import almanac.engine.task.Troubles;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;

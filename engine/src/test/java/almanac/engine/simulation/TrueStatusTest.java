@@ -4,11 +4,11 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
-import almanac.engine.Node;
-import almanac.engine.Role;
-import almanac.engine.TableName;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
 import almanac.engine.storage.ObjectNames;
 import almanac.reference.KnownBug;
 import org.junit.jupiter.api.Test;

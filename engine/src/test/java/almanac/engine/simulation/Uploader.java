@@ -2,18 +2,18 @@ package almanac.engine.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Caller;
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Page;
-import almanac.engine.Role;
-import almanac.engine.commit.Outcome;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Page;
+import almanac.engine.core.Role;
 import almanac.engine.port.Body;
-import almanac.engine.port.Encoding;
-import almanac.engine.rewrite.Rebased;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.Rebased;
 import almanac.engine.upload.UploadLog;
-import almanac.engine.upload.UploadResult;
-import almanac.format.Fate;
+import almanac.format.rule.Fate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -7,12 +7,12 @@ import static almanac.engine.simulation.Scene.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.port.Body;
-import almanac.engine.rewrite.Rebased;
-import almanac.engine.upload.Preview;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.Preview;
+import almanac.engine.rebase.Rebased;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

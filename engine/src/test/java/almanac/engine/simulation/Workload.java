@@ -1,11 +1,11 @@
 package almanac.engine.simulation;
 
-import almanac.engine.KeyChoice;
-import almanac.engine.TableName;
-import almanac.engine.upload.Duplicates;
-import almanac.engine.upload.RuleOptions;
-import almanac.engine.upload.UploadOptions;
-import almanac.format.Terms;
+import almanac.engine.core.KeyChoice;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.Duplicates;
+import almanac.engine.protocol.RuleOptions;
+import almanac.engine.protocol.UploadOptions;
+import almanac.format.rule.Terms;
 import almanac.reference.Edited;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package almanac.server.backup;
 
-import almanac.engine.Cbor;
-import almanac.engine.access.Tenant;
-import almanac.format.CorruptFileException;
+import almanac.engine.core.Cbor;
+import almanac.engine.tenant.Tenant;
+import almanac.format.bytes.CorruptFileException;
 import almanac.server.net.Versions;
 import almanac.server.node.OperatorMap;
 import java.io.BufferedInputStream;

@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.storage.ObjectNames;
-import almanac.format.Address;
-import almanac.format.CorruptFileException;
-import almanac.format.FileRef;
-import almanac.server.store.Disk;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.keyed.FileRef;
+import almanac.server.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -1,8 +1,8 @@
 package almanac.server.backup;
 
-import almanac.engine.Sha256;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Identity;
+import almanac.engine.core.Sha256;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

@@ -1,7 +1,7 @@
 package almanac.server.backup;
 
-import almanac.engine.access.Tenant;
 import almanac.engine.catalog.Identity;
+import almanac.engine.tenant.Tenant;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;

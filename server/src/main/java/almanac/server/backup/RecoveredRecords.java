@@ -2,13 +2,13 @@ package almanac.server.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.access.Token;
 import almanac.engine.catalog.Family;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.LostVersions;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Recovered;
 import almanac.engine.port.PointerStore;
+import almanac.engine.tenant.Token;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,12 +1,12 @@
 package almanac.server.backup;
 
-import almanac.format.Address;
-import almanac.format.Base;
-import almanac.format.Commit;
-import almanac.format.Decoder;
-import almanac.format.Encoder;
-import almanac.format.FileRef;
-import almanac.format.Snapshot;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Snapshot;
 import java.util.List;
 import java.util.stream.Stream;
 

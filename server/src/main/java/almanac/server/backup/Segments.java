@@ -1,12 +1,12 @@
 package almanac.server.backup;
 
-import almanac.engine.Settings;
+import almanac.engine.core.Settings;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.PackShares;
-import almanac.format.Address;
-import almanac.format.Encoder;
-import almanac.format.FileRef;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
 import almanac.server.node.Patiently;
 import java.util.List;
 import java.util.stream.Stream;

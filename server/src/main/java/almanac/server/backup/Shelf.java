@@ -1,6 +1,6 @@
 package almanac.server.backup;
 
-import almanac.engine.access.Tenant;
+import almanac.engine.tenant.Tenant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,8 @@
 package almanac.server.compress;
 
 import almanac.engine.port.ObjectStore.Sink;
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.store.Frames;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;

@@ -2,10 +2,10 @@ package almanac.server.config;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.Role;
-import almanac.engine.Sha256;
+import almanac.engine.core.Role;
+import almanac.engine.core.Sha256;
 import almanac.engine.port.StoreNodes;
-import almanac.server.store.Disk;
+import almanac.server.disk.Disk;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Path;

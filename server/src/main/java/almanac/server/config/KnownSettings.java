@@ -1,6 +1,6 @@
 package almanac.server.config;
 
-import almanac.engine.quota.Limit;
+import almanac.engine.core.Limit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package almanac.server.config;
 
-import almanac.engine.Role;
 import almanac.engine.cluster.Member;
+import almanac.engine.core.Role;
 import java.net.URI;
 import java.util.List;
 import java.util.regex.Pattern;

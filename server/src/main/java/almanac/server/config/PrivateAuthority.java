@@ -2,7 +2,7 @@ package almanac.server.config;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.server.store.Disk;
+import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

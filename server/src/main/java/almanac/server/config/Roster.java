@@ -2,10 +2,10 @@ package almanac.server.config;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
 import almanac.engine.cluster.Member;
-import almanac.engine.task.Troubles;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.port.Troubles;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package almanac.server.config;
 
-import almanac.server.store.Disk;
+import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

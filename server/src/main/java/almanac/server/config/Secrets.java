@@ -1,6 +1,6 @@
 package almanac.server.config;
 
-import almanac.engine.Sha256;
+import almanac.engine.core.Sha256;
 import java.util.HexFormat;
 import java.util.List;
 

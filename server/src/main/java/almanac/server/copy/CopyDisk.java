@@ -1,8 +1,8 @@
 package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
-import almanac.format.Address;
-import almanac.server.store.Disk;
+import almanac.format.bytes.Address;
+import almanac.server.disk.Disk;
 import almanac.server.store.Trash;
 import java.io.IOException;
 import java.io.UncheckedIOException;

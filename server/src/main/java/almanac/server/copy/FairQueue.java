@@ -1,6 +1,6 @@
 package almanac.server.copy;
 
-import almanac.server.store.Threads;
+import almanac.server.disk.Threads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

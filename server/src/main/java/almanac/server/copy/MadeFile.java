@@ -1,10 +1,10 @@
 package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
-import almanac.format.Address;
-import almanac.format.CorruptFileException;
-import almanac.format.FileRef;
-import almanac.format.Output;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Output;
+import almanac.format.keyed.FileRef;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;

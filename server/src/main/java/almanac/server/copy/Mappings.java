@@ -2,7 +2,7 @@ package almanac.server.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

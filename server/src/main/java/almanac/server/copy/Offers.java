@@ -3,9 +3,9 @@ package almanac.server.copy;
 import static java.util.Objects.requireNonNull;
 
 import almanac.engine.port.MissingObjectException;
-import almanac.server.compress.Frames;
 import almanac.server.copy.Mappings.Offer;
-import almanac.server.store.Threads;
+import almanac.server.disk.Threads;
+import almanac.server.store.Frames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

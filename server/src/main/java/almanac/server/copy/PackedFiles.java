@@ -1,8 +1,8 @@
 package almanac.server.copy;
 
 import almanac.engine.port.ObjectStore;
-import almanac.format.Address;
-import almanac.format.RowFile;
+import almanac.format.bytes.Address;
+import almanac.format.rows.RowFile;
 import almanac.server.compress.Unpacker;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -5,8 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import almanac.engine.port.DiskWaits;
-import almanac.server.store.Libc;
-import almanac.server.store.Threads;
+import almanac.server.disk.Libc;
+import almanac.server.disk.Threads;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;

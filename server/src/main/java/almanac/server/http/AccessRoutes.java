@@ -3,12 +3,13 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import almanac.engine.Caller;
 import almanac.engine.Engine;
-import almanac.engine.access.Grant;
-import almanac.engine.access.Grant.Access;
-import almanac.engine.access.Token;
-import almanac.engine.access.Tokens;
+import almanac.engine.core.Caller;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Grant.Access;
+import almanac.engine.tenant.Token;
+import almanac.engine.tenant.Tokens;
+import almanac.readers.options.Fields;
 import io.vertx.core.http.HttpMethod;
 import java.security.SecureRandom;
 import java.time.Instant;

@@ -2,13 +2,13 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.Problem;
-import almanac.engine.serve.Answer;
-import almanac.format.Cells;
-import almanac.format.Encoder;
-import almanac.format.Keys;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.engine.lookup.Answer;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Keys;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

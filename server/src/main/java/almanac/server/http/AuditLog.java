@@ -2,9 +2,10 @@ package almanac.server.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.access.Grant;
-import almanac.engine.access.Tokens;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.tenant.Grant;
+import almanac.engine.tenant.Tokens;
+import almanac.readers.options.StrictText;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;

@@ -1,7 +1,7 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.Body;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

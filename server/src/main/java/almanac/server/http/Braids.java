@@ -1,8 +1,8 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
 import almanac.engine.port.Body;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import almanac.engine.Engine;
 import almanac.engine.Tables;
-import almanac.engine.access.Tokens;
 import almanac.engine.admit.Budget;
+import almanac.engine.tenant.Tokens;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;

@@ -1,6 +1,6 @@
 package almanac.server.http;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;

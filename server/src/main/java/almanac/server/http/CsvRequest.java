@@ -2,11 +2,11 @@ package almanac.server.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.FileFormat;
+import almanac.engine.core.Problem;
 import almanac.engine.port.Body;
-import almanac.engine.port.Encoding;
-import almanac.engine.port.FileFormat;
 import io.netty.handler.codec.http.HttpUtil;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;

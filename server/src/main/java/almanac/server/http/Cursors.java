@@ -1,7 +1,7 @@
 package almanac.server.http;
 
-import almanac.engine.Page;
-import almanac.engine.Sha256;
+import almanac.engine.core.Page;
+import almanac.engine.core.Sha256;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,10 @@
 package almanac.server.http;
 
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
 import almanac.engine.Tables;
-import almanac.engine.commit.Edit;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.protocol.Edit;
+import almanac.readers.options.Fields;
 import almanac.server.config.Roster;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;

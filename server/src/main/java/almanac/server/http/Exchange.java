@@ -2,17 +2,19 @@ package almanac.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Caller;
-import almanac.engine.Cbor;
-import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
-import almanac.engine.Page;
-import almanac.engine.Sha256;
-import almanac.engine.TableName;
-import almanac.engine.access.Grant;
 import almanac.engine.admit.Charge;
 import almanac.engine.admit.NodeLimit;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Page;
+import almanac.engine.core.Sha256;
+import almanac.engine.core.TableName;
+import almanac.engine.tenant.Grant;
+import almanac.readers.options.Fields;
+import almanac.readers.options.StrictText;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;

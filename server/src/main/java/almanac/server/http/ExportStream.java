@@ -1,8 +1,8 @@
 package almanac.server.http;
 
-import almanac.engine.TableName;
+import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
-import almanac.format.Schema;
+import almanac.format.cells.Schema;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;

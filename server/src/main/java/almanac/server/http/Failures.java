@@ -1,8 +1,8 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import almanac.engine.port.MissingObjectException;
 import java.util.Map;
 import org.slf4j.Logger;

@@ -1,9 +1,9 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.net.PeerNetwork;

@@ -1,7 +1,7 @@
 package almanac.server.http;
 
-import almanac.engine.Limits;
 import almanac.engine.admit.Budget;
+import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import java.util.concurrent.CompletableFuture;
 

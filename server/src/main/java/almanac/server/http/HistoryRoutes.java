@@ -3,12 +3,13 @@ package almanac.server.http;
 import static almanac.server.http.Reply.fields;
 
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
-import almanac.engine.Page;
-import almanac.engine.TableName;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Page;
+import almanac.engine.core.TableName;
 import almanac.engine.history.Reads;
-import almanac.format.Commit;
+import almanac.format.snapshot.Commit;
+import almanac.readers.options.Fields;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;

@@ -1,9 +1,9 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.port.Encoding;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;

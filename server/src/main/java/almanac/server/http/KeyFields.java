@@ -1,8 +1,9 @@
 package almanac.server.http;
 
-import almanac.engine.KeyChoice;
-import almanac.format.KeyKind;
-import almanac.format.Schema;
+import almanac.engine.core.KeyChoice;
+import almanac.format.cells.KeyKind;
+import almanac.format.cells.Schema;
+import almanac.readers.options.Fields;
 import java.util.List;
 import java.util.Map;
 

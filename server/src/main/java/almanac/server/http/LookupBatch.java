@@ -2,17 +2,18 @@ package almanac.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.Problem;
-import almanac.engine.TableName;
-import almanac.engine.access.Grant.Access;
-import almanac.engine.serve.Allowance;
-import almanac.engine.serve.Answer;
-import almanac.engine.serve.Lookups;
-import almanac.format.Keys;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.engine.core.TableName;
+import almanac.engine.lookup.Allowance;
+import almanac.engine.lookup.Answer;
+import almanac.engine.lookup.Lookups;
+import almanac.engine.tenant.Grant.Access;
+import almanac.format.cells.Keys;
+import almanac.readers.options.Fields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

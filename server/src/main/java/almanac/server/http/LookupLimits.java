@@ -1,8 +1,8 @@
 package almanac.server.http;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.format.Keys;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.format.cells.Keys;
 import java.util.Arrays;
 
 /** The limits of one lookup, the same over HTTP and RESP. */

@@ -4,10 +4,10 @@ import static almanac.server.http.Reply.fields;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Caller;
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Caller;
+import almanac.engine.core.ErrorCode;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.Set;

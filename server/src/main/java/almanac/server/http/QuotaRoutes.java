@@ -2,10 +2,10 @@ package almanac.server.http;
 
 import static almanac.server.http.Reply.fields;
 
-import almanac.engine.Caller;
 import almanac.engine.Engine;
-import almanac.engine.quota.Limit;
-import almanac.engine.quota.Quotas;
+import almanac.engine.core.Caller;
+import almanac.engine.core.Limit;
+import almanac.engine.tenant.Quotas;
 import io.vertx.core.http.HttpMethod;
 import java.util.EnumMap;
 import java.util.EnumSet;

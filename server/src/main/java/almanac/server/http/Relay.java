@@ -2,10 +2,10 @@ package almanac.server.http;
 
 import static java.util.Objects.requireNonNullElse;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
 import almanac.engine.cluster.Members;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import io.vertx.core.Handler;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;

@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,11 +2,11 @@ package almanac.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.format.Decoder;
-import almanac.format.Encoder;
-import almanac.format.Keys;
-import almanac.format.Rows;
-import almanac.format.Schema;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.cells.Schema;
 import java.util.HexFormat;
 import java.util.Map;
 

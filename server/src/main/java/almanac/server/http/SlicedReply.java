@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import almanac.engine.Page;
-import almanac.format.Encoder;
+import almanac.engine.core.Page;
+import almanac.format.bytes.Encoder;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package almanac.server.http;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;

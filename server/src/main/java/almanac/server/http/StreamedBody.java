@@ -1,9 +1,9 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
 import almanac.engine.admit.Budget;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import io.netty.buffer.ByteBuf;
 import io.vertx.core.buffer.Buffer;

@@ -1,9 +1,10 @@
 package almanac.server.http;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
-import almanac.engine.Problem;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.readers.options.StrictText;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package almanac.server.http;
 
-import almanac.engine.Limits;
 import almanac.engine.admit.Budget;
+import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
-import almanac.server.csv.CsvFault;
-import almanac.server.csv.Slice;
-import almanac.server.csv.Unzstd;
+import almanac.readers.csv.CsvFault;
+import almanac.readers.csv.Slice;
+import almanac.readers.csv.Unzstd;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

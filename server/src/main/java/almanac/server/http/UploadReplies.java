@@ -2,18 +2,18 @@ package almanac.server.http;
 
 import static almanac.server.http.Reply.fields;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Ids;
-import almanac.engine.Page;
-import almanac.engine.commit.Outcome;
-import almanac.engine.upload.Preview;
-import almanac.engine.upload.Upload;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Page;
+import almanac.engine.protocol.Outcome;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.UploadResult;
+import almanac.engine.rebase.Preview;
 import almanac.engine.upload.UploadLog;
-import almanac.engine.upload.UploadResult;
 import almanac.engine.upload.UploadStatus;
-import almanac.format.Fate;
-import almanac.format.FileChanges;
-import almanac.format.Row;
+import almanac.format.cells.Row;
+import almanac.format.rule.Fate;
+import almanac.format.snapshot.FileChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

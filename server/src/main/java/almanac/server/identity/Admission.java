@@ -2,9 +2,9 @@ package almanac.server.identity;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Node;
 import almanac.engine.catalog.Catalog;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.node.Node;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.NodeConfig;
 import almanac.server.store.Leavers;

@@ -1,17 +1,17 @@
 package almanac.server.identity;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Ids;
+import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.storage.ObjectNames;
 import almanac.engine.storage.StoredFiles;
-import almanac.format.Address;
-import almanac.format.CorruptFileException;
-import almanac.format.FileRef;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.keyed.FileRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;

@@ -1,7 +1,7 @@
 package almanac.server.identity;
 
 import almanac.engine.catalog.Family;
-import almanac.server.store.Disk;
+import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

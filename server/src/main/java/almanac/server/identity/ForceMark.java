@@ -2,7 +2,7 @@ package almanac.server.identity;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import almanac.server.store.Disk;
+import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

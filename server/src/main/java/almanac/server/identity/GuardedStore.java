@@ -2,7 +2,7 @@ package almanac.server.identity;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.StoreNodes;
 import java.util.List;

@@ -3,7 +3,7 @@ package almanac.server.identity;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.NodeConfig;

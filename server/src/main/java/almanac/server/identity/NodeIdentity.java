@@ -3,13 +3,13 @@ package almanac.server.identity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import almanac.engine.Cbor;
-import almanac.engine.ErrorCode;
-import almanac.engine.Node;
-import almanac.engine.Role;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
+import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
-import almanac.engine.task.Troubles;
+import almanac.engine.port.Troubles;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.net.Versions;

@@ -1,8 +1,8 @@
 package almanac.server.identity;
 
-import almanac.engine.Cbor;
 import almanac.engine.catalog.Identity;
 import almanac.engine.catalog.Identity.Era;
+import almanac.engine.core.Cbor;
 import almanac.engine.port.PointerStore.Changes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package almanac.server.identity;
 
-import almanac.server.store.Disk;
+import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

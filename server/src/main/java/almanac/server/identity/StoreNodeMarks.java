@@ -1,7 +1,7 @@
 package almanac.server.identity;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.server.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package almanac.server.identity;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
 import java.util.Collections;

@@ -6,11 +6,11 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.Cbor;
 import almanac.engine.catalog.Identity;
-import almanac.format.CorruptFileException;
+import almanac.engine.core.Cbor;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Disk;
 import almanac.server.net.Versions;
-import almanac.server.store.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

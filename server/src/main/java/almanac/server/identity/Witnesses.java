@@ -2,8 +2,8 @@ package almanac.server.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Cbor;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Cbor;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import almanac.server.net.Versions;

@@ -1,9 +1,9 @@
 package almanac.server.node;
 
-import almanac.engine.Node;
-import almanac.engine.TableName;
 import almanac.engine.catalog.Placement;
 import almanac.engine.cluster.Call;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package almanac.server.node;
 
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
 import almanac.engine.port.Peers;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;

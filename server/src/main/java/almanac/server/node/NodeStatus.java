@@ -2,19 +2,19 @@ package almanac.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.Engine;
-import almanac.engine.Role;
 import almanac.engine.catalog.Draining;
 import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.LastBackup;
 import almanac.engine.catalog.StoreLists;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.cluster.Call;
 import almanac.engine.commit.Committer;
-import almanac.engine.serve.Copies;
-import almanac.engine.task.Troubles;
-import almanac.engine.upload.Upload;
-import almanac.server.backup.LastBackup;
+import almanac.engine.copy.Copies;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Role;
+import almanac.engine.port.Troubles;
+import almanac.engine.protocol.Upload;
 import almanac.server.config.NodeConfig;
 import almanac.server.config.Roster;
 import almanac.server.config.TlsFiles;

@@ -1,7 +1,7 @@
 package almanac.server.node;
 
-import almanac.engine.ErrorCode;
 import almanac.engine.catalog.Family;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.PointerStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.net.PeerNetwork;

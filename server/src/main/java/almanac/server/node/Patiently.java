@@ -1,7 +1,7 @@
 package almanac.server.node;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.storage.Damage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package almanac.server.node;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.node.NodeStatus.Report;

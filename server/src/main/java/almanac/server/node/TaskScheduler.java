@@ -1,7 +1,7 @@
 package almanac.server.node;
 
 import almanac.engine.port.Scheduler;
-import almanac.engine.task.Troubles;
+import almanac.engine.port.Troubles;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

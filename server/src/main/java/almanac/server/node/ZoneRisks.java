@@ -1,7 +1,7 @@
 package almanac.server.node;
 
-import almanac.engine.Role;
 import almanac.engine.catalog.StoreLists;
+import almanac.engine.core.Role;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;

@@ -1,7 +1,7 @@
 package almanac.server.pointer;
 
-import almanac.format.Decoder;
-import almanac.format.Encoder;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
 import java.util.List;
 import org.apache.ratis.protocol.RaftPeer;
 

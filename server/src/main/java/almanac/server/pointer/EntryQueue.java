@@ -1,6 +1,6 @@
 package almanac.server.pointer;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.server.pointer.Wire.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package almanac.server.pointer;
 
-import almanac.engine.AlmanacException;
 import almanac.engine.catalog.Identity;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.identity.Inquest;

@@ -1,7 +1,7 @@
 package almanac.server.pointer;
 
 import almanac.engine.port.PointerStore.Changes;
-import almanac.format.Encoder;
+import almanac.format.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

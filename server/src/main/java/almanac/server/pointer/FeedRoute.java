@@ -1,9 +1,9 @@
 package almanac.server.pointer;
 
-import almanac.engine.Role;
 import almanac.engine.catalog.Placement;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Changes;
-import almanac.format.Decoder;
+import almanac.format.bytes.Decoder;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;

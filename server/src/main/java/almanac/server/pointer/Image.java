@@ -2,9 +2,9 @@ package almanac.server.pointer;
 
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
-import almanac.format.CorruptFileException;
-import almanac.format.Decoder;
-import almanac.format.Encoder;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
 import almanac.server.net.Versions;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

@@ -1,6 +1,6 @@
 package almanac.server.pointer;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.server.config.NodeConfig;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;

@@ -1,7 +1,7 @@
 package almanac.server.pointer;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Role;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;

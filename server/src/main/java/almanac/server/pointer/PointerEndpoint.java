@@ -2,7 +2,7 @@ package almanac.server.pointer;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Context;

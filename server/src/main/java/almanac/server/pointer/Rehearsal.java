@@ -1,6 +1,6 @@
 package almanac.server.pointer;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Swap;
 import almanac.engine.port.PointerStore.Update;

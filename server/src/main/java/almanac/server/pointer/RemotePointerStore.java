@@ -1,8 +1,8 @@
 package almanac.server.pointer;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Role;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;

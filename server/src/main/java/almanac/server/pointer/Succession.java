@@ -1,6 +1,6 @@
 package almanac.server.pointer;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.ConnectException;

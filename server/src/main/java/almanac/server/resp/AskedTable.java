@@ -1,6 +1,6 @@
 package almanac.server.resp;
 
-import almanac.engine.TableName;
+import almanac.engine.core.TableName;
 import org.jspecify.annotations.Nullable;
 
 /** What an event loop remembers of a table's name that it has lately been asked for. */

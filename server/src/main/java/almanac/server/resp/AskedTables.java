@@ -2,9 +2,9 @@ package almanac.server.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.TableName;
-import almanac.format.KeyHash;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.TableName;
+import almanac.format.cells.KeyHash;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package almanac.server.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.Limits;
+import almanac.engine.core.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** The commands that read rows. All but the first are Redis's own, whose keys are {@code tenant/table:key}. */

@@ -2,8 +2,8 @@ package almanac.server.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.serve.Answer;
-import almanac.format.Schema;
+import almanac.engine.lookup.Answer;
+import almanac.format.cells.Schema;
 import almanac.server.http.RowJson;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package almanac.server.resp;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
 import almanac.server.resp.Reads.Part;
 import java.util.HashMap;
 import java.util.Map;

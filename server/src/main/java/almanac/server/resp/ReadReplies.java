@@ -2,13 +2,13 @@ package almanac.server.resp;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
-import almanac.engine.serve.Answer;
-import almanac.format.Decoder;
-import almanac.format.Encoder;
-import almanac.format.Keys;
-import almanac.format.Rows;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
+import almanac.engine.lookup.Answer;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
 import almanac.server.resp.Reads.Part;
 import almanac.server.resp.Reads.Read;
 import org.jspecify.annotations.Nullable;

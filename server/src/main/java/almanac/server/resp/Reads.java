@@ -2,13 +2,13 @@ package almanac.server.resp;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.Limits;
-import almanac.engine.Problem;
-import almanac.engine.TableName;
-import almanac.engine.access.Grant;
-import almanac.engine.serve.Answer;
-import almanac.engine.serve.Lookups;
-import almanac.format.Keys;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.engine.core.TableName;
+import almanac.engine.lookup.Answer;
+import almanac.engine.lookup.Lookups;
+import almanac.engine.tenant.Grant;
+import almanac.format.cells.Keys;
 import almanac.server.http.Failures;
 import java.util.ArrayList;
 import java.util.Arrays;

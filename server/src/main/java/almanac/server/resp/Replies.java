@@ -1,6 +1,6 @@
 package almanac.server.resp;
 
-import almanac.engine.Limits;
+import almanac.engine.core.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;

@@ -2,11 +2,11 @@ package almanac.server.resp;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.Limits;
 import almanac.engine.admit.Charge;
-import almanac.engine.serve.Lookups;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.lookup.Lookups;
 import almanac.server.http.Failures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

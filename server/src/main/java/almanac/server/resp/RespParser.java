@@ -2,8 +2,8 @@ package almanac.server.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 

@@ -2,7 +2,7 @@ package almanac.server.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.Problem;
+import almanac.engine.core.Problem;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;

@@ -1,12 +1,12 @@
 package almanac.server.resp;
 
 import almanac.engine.Engine;
-import almanac.engine.ErrorCode;
-import almanac.engine.Problem;
-import almanac.engine.access.Grant;
 import almanac.engine.admit.Budget;
 import almanac.engine.admit.Charge;
-import almanac.engine.serve.Lookups;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
+import almanac.engine.lookup.Lookups;
+import almanac.engine.tenant.Grant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package almanac.server.resp;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;

@@ -1,6 +1,6 @@
 package almanac.server.resp;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 
 /** The commands between {@code MULTI} and {@code EXEC}, kept as they were sent. They then run as a pipeline would. */
 final class Transaction {

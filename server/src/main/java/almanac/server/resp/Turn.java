@@ -1,7 +1,7 @@
 package almanac.server.resp;
 
 import almanac.engine.Engine;
-import almanac.engine.serve.Lookups;
+import almanac.engine.lookup.Lookups;
 import almanac.server.http.Failures;
 import almanac.server.resp.Reads.Read;
 import io.netty.util.concurrent.EventExecutor;

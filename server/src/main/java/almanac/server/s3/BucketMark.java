@@ -2,8 +2,8 @@ package almanac.server.s3;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.ErrorCode;
-import almanac.format.CorruptFileException;
+import almanac.engine.core.ErrorCode;
+import almanac.format.bytes.CorruptFileException;
 import almanac.server.identity.Point;
 import almanac.server.identity.Refusal;
 import almanac.server.identity.StoreMarks;

@@ -1,6 +1,6 @@
 package almanac.server.s3;
 
-import almanac.server.store.ObjectRules;
+import almanac.server.disk.ObjectRules;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

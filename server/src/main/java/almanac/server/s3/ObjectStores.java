@@ -1,7 +1,7 @@
 package almanac.server.s3;
 
-import almanac.engine.Role;
-import almanac.engine.task.Troubles;
+import almanac.engine.core.Role;
+import almanac.engine.port.Troubles;
 import almanac.server.compress.CompressingStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.identity.StoreMarks;

@@ -2,14 +2,14 @@ package almanac.server.s3;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
-import almanac.engine.task.Troubles;
+import almanac.server.disk.ObjectRules;
+import almanac.server.disk.Threads;
 import almanac.server.store.ClosableObjectStore;
-import almanac.server.store.ObjectRules;
-import almanac.server.store.Threads;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

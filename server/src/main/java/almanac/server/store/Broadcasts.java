@@ -1,8 +1,9 @@
 package almanac.server.store;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Listed;
+import almanac.server.disk.Seal;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.server.disk.PageCache;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.server.disk.Seal;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;

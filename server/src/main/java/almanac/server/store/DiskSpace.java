@@ -1,8 +1,8 @@
 package almanac.server.store;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
-import almanac.engine.HeapShares;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.HeapShares;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;

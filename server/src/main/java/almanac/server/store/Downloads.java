@@ -1,9 +1,10 @@
 package almanac.server.store;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Seal;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;

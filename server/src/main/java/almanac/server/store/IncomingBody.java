@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.server.disk.Seal;
 import almanac.server.net.PeerNetwork;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,9 +1,12 @@
 package almanac.server.store;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.ObjectRules;
+import almanac.server.disk.Seal;
+import almanac.server.disk.Threads;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;

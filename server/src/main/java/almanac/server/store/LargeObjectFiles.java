@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import almanac.engine.port.ObjectStore.Lane;
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Disk;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package almanac.server.store;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;

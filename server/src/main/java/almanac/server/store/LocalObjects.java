@@ -3,8 +3,10 @@ package almanac.server.store;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import almanac.engine.HeapShares;
+import almanac.engine.core.HeapShares;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.disk.Disk;
+import almanac.server.disk.Seal;
 import almanac.server.net.Versions;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,11 @@
 package almanac.server.store;
 
 import almanac.engine.storage.ObjectNames;
-import almanac.format.Address;
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.Address;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Disk;
+import almanac.server.disk.PageCache;
+import almanac.server.disk.Seal;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,7 +5,10 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Disk;
+import almanac.server.disk.PageCache;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -2,10 +2,11 @@ package almanac.server.store;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.ErrorCode;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.engine.port.ObjectStore.Relief;
+import almanac.server.disk.Seal;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.server.disk.Seal;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;

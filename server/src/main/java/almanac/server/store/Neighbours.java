@@ -1,6 +1,6 @@
 package almanac.server.store;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;

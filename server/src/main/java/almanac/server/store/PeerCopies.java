@@ -1,7 +1,8 @@
 package almanac.server.store;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

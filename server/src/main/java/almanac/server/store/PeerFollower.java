@@ -1,6 +1,7 @@
 package almanac.server.store;
 
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,7 @@
 package almanac.server.store;
 
-import almanac.engine.Role;
 import almanac.engine.cluster.Zones;
+import almanac.engine.core.Role;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
 import com.dynatrace.hash4j.hashing.Hasher64;

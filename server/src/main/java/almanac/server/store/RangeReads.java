@@ -2,8 +2,9 @@ package almanac.server.store;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.server.disk.ObjectRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.server.disk.Seal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;

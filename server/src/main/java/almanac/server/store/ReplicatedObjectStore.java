@@ -3,6 +3,8 @@ package almanac.server.store;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.StoreNodes;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.ObjectRules;
+import almanac.server.disk.Threads;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package almanac.server.store;
 
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

@@ -1,6 +1,6 @@
 package almanac.server.store;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
 import java.util.BitSet;

@@ -1,6 +1,9 @@
 package almanac.server.store;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
+import almanac.server.disk.Disk;
+import almanac.server.disk.Seal;
+import almanac.server.disk.Threads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

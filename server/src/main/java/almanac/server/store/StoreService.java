@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import almanac.engine.HeapShares;
+import almanac.engine.core.HeapShares;
 import almanac.engine.port.ObjectStore.Lane;
-import almanac.engine.task.Troubles;
+import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.Disk;
+import almanac.server.disk.Threads;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.Vertx;
 import java.io.IOException;

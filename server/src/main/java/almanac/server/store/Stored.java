@@ -1,5 +1,6 @@
 package almanac.server.store;
 
+import almanac.server.disk.Seal;
 import java.nio.file.Path;
 
 /** Where one sealed object lies on this node's disk. */

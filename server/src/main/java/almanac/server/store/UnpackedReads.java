@@ -1,7 +1,7 @@
 package almanac.server.store;
 
-import almanac.format.CorruptFileException;
-import almanac.server.compress.Frames;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.Seal;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.nio.ByteBuffer;
 

@@ -2,7 +2,9 @@ package almanac.server.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.format.CorruptFileException;
+import almanac.format.bytes.CorruptFileException;
+import almanac.server.disk.ObjectRules;
+import almanac.server.disk.Seal;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.internal.buffer.BufferInternal;

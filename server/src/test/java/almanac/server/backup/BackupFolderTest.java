@@ -3,8 +3,8 @@ package almanac.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.Cbor;
-import almanac.engine.access.Tenant;
+import almanac.engine.core.Cbor;
+import almanac.engine.tenant.Tenant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package almanac.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Cbor;
-import almanac.engine.access.Tenant;
 import almanac.engine.catalog.Identity;
+import almanac.engine.core.Cbor;
+import almanac.engine.tenant.Tenant;
 import almanac.reference.KnownBug;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package almanac.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;

@@ -5,10 +5,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.store.ClosableObjectStore;
+import almanac.server.store.Frames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

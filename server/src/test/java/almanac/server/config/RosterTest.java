@@ -2,8 +2,8 @@ package almanac.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
-import almanac.engine.task.Troubles;
+import almanac.engine.core.Role;
+import almanac.engine.port.Troubles;
 import almanac.server.store.StoreCluster;
 import java.io.IOException;
 import java.net.URI;

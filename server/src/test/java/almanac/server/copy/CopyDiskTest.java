@@ -3,7 +3,7 @@ package almanac.server.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.format.Address;
+import almanac.format.bytes.Address;
 import almanac.server.store.Trash;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package almanac.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.Body;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

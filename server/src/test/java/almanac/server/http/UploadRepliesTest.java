@@ -2,8 +2,8 @@ package almanac.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Cbor;
-import almanac.engine.upload.UploadResult;
+import almanac.engine.core.Cbor;
+import almanac.engine.protocol.UploadResult;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

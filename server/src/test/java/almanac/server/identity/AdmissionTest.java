@@ -2,8 +2,8 @@ package almanac.server.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Role;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Role;
 import almanac.server.config.NodeConfig;
 import java.net.URI;
 import java.util.ArrayList;

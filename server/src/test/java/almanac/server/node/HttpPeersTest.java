@@ -3,7 +3,7 @@ package almanac.server.node;
 import static almanac.server.store.StoreCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;

@@ -3,8 +3,8 @@ package almanac.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.task.Troubles;
-import almanac.server.compress.Frames;
+import almanac.engine.port.Troubles;
+import almanac.server.store.Frames;
 import almanac.server.store.StoreCluster;
 import java.io.IOException;
 import java.nio.file.Files;

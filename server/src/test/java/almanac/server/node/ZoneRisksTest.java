@@ -2,8 +2,8 @@ package almanac.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
 import almanac.engine.catalog.StoreLists;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
 import java.net.URI;

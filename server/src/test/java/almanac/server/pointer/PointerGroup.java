@@ -2,8 +2,8 @@ package almanac.server.pointer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import almanac.engine.Role;
 import almanac.engine.catalog.Identity;
+import almanac.engine.core.Role;
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
 import almanac.engine.port.PointerStore.Condition;

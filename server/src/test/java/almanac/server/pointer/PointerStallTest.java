@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.PointerStore.Change;
 import almanac.engine.port.PointerStore.Changes;
-import almanac.format.Decoder;
+import almanac.format.bytes.Decoder;
 import almanac.server.config.NodeConfig;
 import java.io.IOException;
 import java.lang.reflect.Field;

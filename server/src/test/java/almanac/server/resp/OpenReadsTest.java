@@ -3,12 +3,12 @@ package almanac.server.resp;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
-import almanac.engine.TableName;
-import almanac.engine.serve.Answer;
-import almanac.format.KeyKind;
-import almanac.format.Rows;
-import almanac.format.Schema;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
+import almanac.engine.lookup.Answer;
+import almanac.format.cells.KeyKind;
+import almanac.format.cells.Rows;
+import almanac.format.cells.Schema;
 import almanac.server.resp.Reads.Part;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import almanac.engine.AlmanacException;
-import almanac.engine.Ids;
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Troubles;
 import almanac.engine.storage.ObjectNames;
-import almanac.engine.task.Troubles;
 import almanac.server.identity.History;
 import almanac.server.identity.Point;
 import almanac.server.store.ObjectStoreContract;

@@ -3,8 +3,8 @@ package almanac.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.HeapShares;
-import almanac.engine.Role;
+import almanac.engine.core.HeapShares;
+import almanac.engine.core.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,8 @@ package almanac.server.store;
 import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
+import almanac.server.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,9 +6,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.HeapShares;
-import almanac.engine.Role;
+import almanac.engine.core.HeapShares;
+import almanac.engine.core.Role;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.Disk;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

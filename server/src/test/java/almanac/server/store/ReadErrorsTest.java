@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
+import almanac.server.disk.Seal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

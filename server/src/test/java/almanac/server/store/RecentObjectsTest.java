@@ -2,6 +2,7 @@ package almanac.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import almanac.server.disk.Seal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,10 +2,11 @@ package almanac.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.Role;
-import almanac.engine.task.Troubles;
+import almanac.engine.core.Role;
+import almanac.engine.port.Troubles;
 import almanac.server.config.ClusterConfig;
 import almanac.server.config.NodeConfig;
+import almanac.server.disk.Seal;
 import almanac.server.net.PeerNetwork;
 import java.io.IOException;
 import java.net.DatagramSocket;

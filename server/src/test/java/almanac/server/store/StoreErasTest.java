@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
-import almanac.engine.task.Troubles;
+import almanac.engine.port.Troubles;
 import almanac.server.net.PeerNetwork;
 import java.nio.file.Path;
 import java.util.List;

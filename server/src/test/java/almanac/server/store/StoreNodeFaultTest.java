@@ -5,7 +5,7 @@ import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.StoreCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.ErrorCode;
+import almanac.engine.core.ErrorCode;
 import almanac.server.config.NodeConfig;
 import almanac.server.net.PeerNetwork;
 import io.vertx.core.http.HttpMethod;

@@ -3,11 +3,10 @@ package almanac.server.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import almanac.engine.AlmanacException;
+import almanac.engine.core.AlmanacException;
 import almanac.engine.port.MissingObjectException;
 import almanac.engine.port.ObjectStore.Lane;
 import almanac.server.compress.CompressingStore;
-import almanac.server.compress.Frames;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;

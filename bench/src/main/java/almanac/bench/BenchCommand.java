@@ -1,0 +1,28 @@
+package almanac.bench;
+
+import almanac.cli.Main;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The root of {@code almanac bench}. */
+@Command(
+        name = "bench",
+        mixinStandardHelpOptions = true,
+        description = "Time a cluster under load, checking every answer.",
+        subcommands = {
+            ReplaceBenchmark.class,
+            SoakBenchmark.class,
+            LoadBenchmark.class,
+            LookupsBenchmark.class,
+            KeysBenchmark.class,
+            EditsBenchmark.class,
+            StormBenchmark.class,
+            FailoverBenchmark.class,
+            RestartBenchmark.class,
+            CsvCommand.class
+        })
+public final class BenchCommand {
+    public static void main(String[] arguments) {
+        Main.runAndExit(new CommandLine(new Main()).addSubcommand(new BenchCommand()), arguments);
+    }
+}

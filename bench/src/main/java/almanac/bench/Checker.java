@@ -1,0 +1,88 @@
+package almanac.bench;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Holds one thread's answers against the model. Those that ran ahead of an acknowledgement wait here for it. */
+final class Checker {
+    private static final int MOST_WAITING = 4_000_000;
+
+    private record Answer(int table, int copy, int key, long version, long row) {}
+
+    private final Model model;
+    private final Queue<Answer> waiting = new ArrayDeque<>();
+
+    Checker(Model model) {
+        this.model = model;
+    }
+
+    /** {@code rows} has the answer for each of the lookup's keys, and may be longer. */
+    void check(Lookup lookup, long version, long[] rows) {
+        model.sawVersion(lookup.table(), lookup.copy(), version);
+        checkFromAnyCopy(lookup, version, rows);
+    }
+
+    /** The same, for an answer that need not have come from the lookup's copy. */
+    void checkFromAnyCopy(Lookup lookup, long version, long[] rows) {
+        if (version < Math.max(lookup.minVersion(), lookup.seenVersion())) {
+            violation(
+                    lookup,
+                    "answered with version %d, when asked for %d and having answered with %d"
+                            .formatted(version, lookup.minVersion(), lookup.seenVersion()));
+        }
+        TableModel table = model.table(lookup.table());
+        int[] keys = lookup.keys();
+        for (int i = 0; i < keys.length; i++) {
+            long expected = table.expected(keys[i], version);
+            if (expected != rows[i]) {
+                differs(new Answer(lookup.table(), lookup.copy(), keys[i], version, rows[i]), expected);
+            }
+        }
+        model.findings.checked(keys.length);
+    }
+
+    /** Checks the waiting answers whose acknowledgements have come. */
+    void catchUp() {
+        while (!waiting.isEmpty() && expected(waiting.element()) != TableModel.UNDECIDED) {
+            judge(waiting.remove());
+        }
+    }
+
+    /** Call it once all writes have ended. */
+    void finish() {
+        while (!waiting.isEmpty()) {
+            judge(waiting.remove());
+        }
+    }
+
+    void violation(Lookup lookup, String description) {
+        model.findings.violation(() -> model.describe(lookup.table(), lookup.copy()) + " " + description);
+    }
+
+    private void differs(Answer answer, long expected) {
+        if (expected == TableModel.UNDECIDED && waiting.size() < MOST_WAITING) {
+            waiting.add(answer);
+        } else {
+            judge(answer);
+        }
+    }
+
+    private long expected(Answer answer) {
+        return model.table(answer.table()).expected(answer.key(), answer.version());
+    }
+
+    private void judge(Answer answer) {
+        long expected = expected(answer);
+        if (expected == TableModel.UNDECIDED || expected == TableModel.FORGOTTEN) {
+            model.findings.unchecked();
+        } else if (expected != answer.row()) {
+            model.findings.violation(() -> "%s gave %s for key %d at version %d, where the model has %s"
+                    .formatted(
+                            model.describe(answer.table(), answer.copy()),
+                            Row.describe(answer.row()),
+                            model.dataset.sku(answer.key()),
+                            answer.version(),
+                            Row.describe(expected)));
+        }
+    }
+}

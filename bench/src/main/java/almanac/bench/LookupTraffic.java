@@ -1,0 +1,45 @@
+package almanac.bench;
+
+import java.util.concurrent.atomic.LongAdder;
+import java.util.random.RandomGenerator;
+
+/** One thread's share of the lookups: half ask for one key, a quarter for 10 and a quarter for 100. */
+final class LookupTraffic {
+    private static final int[] SIZES = {1, 1, 10, 100};
+    static final double MEAN_KEYS = 28;
+
+    private final Run run;
+    private final Reader reader;
+    private final Timings timings;
+    private final RandomGenerator random;
+    private final LongAdder inFlight;
+
+    LookupTraffic(Run run, Reader reader, Timings timings, RandomGenerator random, LongAdder inFlight) {
+        this.run = run;
+        this.reader = reader;
+        this.timings = timings;
+        this.random = random;
+        this.inFlight = inFlight;
+    }
+
+    void send(long dueNanos) {
+        timings.recordSince(Series.LATENESS, dueNanos);
+        int table = run.dataset.popularTable(random);
+        int[] keys = new int[SIZES[random.nextInt(SIZES.length)]];
+        for (int i = 0; i < keys.length; i++) {
+            keys[i] = run.dataset.keyToLookUp(table, random);
+        }
+        int[] copies = run.placement.copiesOf(table);
+        inFlight.increment();
+        reader.send(Reader.connectionAt(dueNanos), table, copies[random.nextInt(copies.length)], keys, 0, error -> {
+            timings.recordSince(
+                    run.dataset.isReplaced(table) ? Series.LOOKUP_REPLACED : Series.LOOKUP_OTHERS, dueNanos);
+            if (error == null) {
+                timings.answered(keys.length);
+            } else {
+                run.model.findings.error("lookup " + error);
+            }
+            inFlight.decrement();
+        });
+    }
+}

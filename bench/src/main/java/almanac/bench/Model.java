@@ -1,0 +1,64 @@
+package almanac.bench;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** All that a run knows of the cluster's content, shared by its threads. Serving nodes are numbers here. */
+final class Model {
+    final Dataset dataset;
+    final Findings findings = new Findings();
+    private final List<String> servingIds;
+    private final TableModel[] tables;
+    private final byte[][] names;
+    private final AtomicLongArray seenVersions;
+
+    Model(Dataset dataset, List<String> servingIds) {
+        this.dataset = dataset;
+        this.servingIds = servingIds;
+        tables = new TableModel[dataset.tableCount()];
+        names = new byte[tables.length][];
+        for (int table = 0; table < tables.length; table++) {
+            tables[table] = new TableModel(dataset, table, findings);
+            names[table] = dataset.name(table).getBytes(US_ASCII);
+        }
+        seenVersions = new AtomicLongArray(tables.length * servingIds.size());
+    }
+
+    TableModel table(int table) {
+        return tables[table];
+    }
+
+    byte[] nameBytes(int table) {
+        return names[table];
+    }
+
+    /** The highest version that this copy has answered with. */
+    long seenVersion(int table, int copy) {
+        return seenVersions.get(table * servingIds.size() + copy);
+    }
+
+    void sawVersion(int table, int copy, long version) {
+        if (version > seenVersion(table, copy)) {
+            seenVersions.accumulateAndGet(table * servingIds.size() + copy, version, Math::max);
+        }
+    }
+
+    /** Call it once all writes have ended: each version must be one that a write was acknowledged with. */
+    void checkVersions(int table) {
+        tables[table].checkVersionsAreExplained();
+        for (int copy = 0; copy < servingIds.size(); copy++) {
+            long seen = seenVersion(table, copy);
+            if (seen > tables[table].latest()) {
+                String where = describe(table, copy);
+                findings.violation(
+                        () -> where + " answered with version " + seen + ", which no write was acknowledged with");
+            }
+        }
+    }
+
+    String describe(int table, int copy) {
+        return dataset.name(table) + " on " + servingIds.get(copy);
+    }
+}

@@ -1,0 +1,115 @@
+package almanac.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.client.Lookups;
+import almanac.server.config.NodeConfig;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's way to the copies. Every answer that comes through it is checked. Use it only on that loop. */
+final class Reader {
+    enum Protocol {
+        RESP,
+        HTTP,
+        LIBRARY
+    }
+
+    private static final int HTTP_CONNECTIONS = 32;
+    private static final int CATCH_UP_MILLIS = 20;
+    private static final int RETRY_MILLIS = 10;
+    private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    final EventLoop loop;
+    private final Model model;
+    private final Checker checker;
+    private final Link[][] links;
+    private final @Nullable Link viaLibrary;
+
+    /** Over RESP it has so many connections to each serving node; HTTP, which does not pipeline, may open more. */
+    Reader(
+            EventLoop loop,
+            List<NodeConfig> serving,
+            Credentials credentials,
+            Model model,
+            Protocol protocol,
+            int connections,
+            Supplier<Lookups> library) {
+        this.loop = loop;
+        this.model = model;
+        checker = new Checker(model);
+        links = new Link[serving.size()][connections];
+        viaLibrary = protocol == Protocol.LIBRARY ? new LibraryLink(loop, library.get(), model.dataset, checker) : null;
+        for (int copy = 0; copy < links.length; copy++) {
+            NodeConfig node = serving.get(copy);
+            if (viaLibrary != null) {
+                Arrays.fill(links[copy], viaLibrary);
+            } else if (protocol == Protocol.HTTP) {
+                Arrays.fill(
+                        links[copy],
+                        new HttpLink(
+                                new HttpNode(loop, node.url(), credentials, Math.max(connections, HTTP_CONNECTIONS)),
+                                model.dataset,
+                                checker));
+            } else {
+                InetSocketAddress address = new InetSocketAddress(node.host(), requireNonNull(node.respPort()));
+                Arrays.setAll(links[copy], _ -> new RespLink(loop, address, credentials, model, checker));
+            }
+        }
+        loop.scheduleWithFixedDelay(checker::catchUp, CATCH_UP_MILLIS, CATCH_UP_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Takes the connections in turn, each for about a millisecond, so that lookups sent together can share a write. */
+    static int connectionAt(long nanos) {
+        return (int) (nanos >> 20);
+    }
+
+    /** Sends a lookup on the copy's connection of that number, modulo how many there are. */
+    void send(int connection, int table, int copy, int[] keys, long minVersion, Lookup.Listener listener) {
+        links[copy][Math.floorMod(connection, links[copy].length)].send(
+                new Lookup(table, copy, keys, minVersion, model.seenVersion(table, copy), listener));
+    }
+
+    /** Asks each of the copies until it has answered at the version. The listener is told once, when the last has. */
+    void sendToAll(int table, int[] holders, int[] keys, long version, Lookup.Listener listener) {
+        int[] copies = viaLibrary == null ? holders : Arrays.copyOf(holders, 1);
+        Lookup.Listener last = new Lookup.Listener() {
+            private int waiting = copies.length;
+
+            @Override
+            public void done(@Nullable String error) {
+                waiting = error == null || waiting <= 0 ? waiting - 1 : 0;
+                if (waiting == 0) {
+                    listener.done(error);
+                }
+            }
+        };
+        for (int copy : copies) {
+            insist(table, copy, keys, version, last, System.nanoTime());
+        }
+    }
+
+    private void insist(int table, int copy, int[] keys, long version, Lookup.Listener listener, long startNanos) {
+        send(connectionAt(System.nanoTime()), table, copy, keys, version, error -> {
+            if (error == null || System.nanoTime() - startNanos > PATIENCE_NANOS) {
+                listener.done(error == null ? null : model.describe(table, copy) + " keeps answering " + error);
+            } else {
+                model.findings.error("probe " + error);
+                loop.schedule(
+                        () -> insist(table, copy, keys, version, listener, startNanos),
+                        RETRY_MILLIS,
+                        TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    /** Judges the answers that still wait. Call it from another thread, once all writes have ended. */
+    void finish() {
+        loop.submit(checker::finish).syncUninterruptibly();
+    }
+}

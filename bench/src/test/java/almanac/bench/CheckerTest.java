@@ -1,0 +1,128 @@
+package almanac.bench;
+
+import static almanac.bench.Dataset.HOT;
+import static almanac.bench.KeyHistory.WHOLE_ROW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Plants each kind of wrong answer, beside the right one. */
+class CheckerTest {
+    private static final int KEY = 500;
+    private static final long EDITED = Row.of(12345, false);
+
+    private final Dataset dataset = new Dataset(1, "test", new Dataset.Shape(1, 1, 1, 1000, 0, 0));
+    private final Model model = new Model(dataset, List.of("serve-1", "serve-2"));
+    private final TableModel table = model.table(HOT);
+    private final Checker checker = new Checker(model);
+    private final long oldRow = dataset.fileRow(HOT, KEY, 0);
+    private final long newRow = dataset.fileRow(HOT, KEY, 1);
+
+    @BeforeEach
+    void uploadTheFirstFile() {
+        assertThat(newRow).isNotEqualTo(oldRow);
+        table.uploadOpened();
+        table.uploadCommitted(0, 1);
+    }
+
+    @Test
+    void aLostEditIsCaught() {
+        put(EDITED, 2);
+        assertThat(violationsAfter(1, oldRow)).isZero();
+        assertThat(violationsAfter(2, EDITED)).isZero();
+        assertThat(violationsAfter(2, oldRow)).isOne();
+    }
+
+    @Test
+    void anEditShownBeforeItsVersionIsCaught() {
+        put(EDITED, 2);
+        assertThat(violationsAfter(1, EDITED)).isOne();
+    }
+
+    @Test
+    void aRacingDeleteThatTheUploadErasedIsCaught() {
+        table.uploadOpened();
+        put(Row.ABSENT, 2);
+        table.uploadCommitted(1, 3);
+        assertThat(violationsAfter(3, Row.ABSENT)).isZero();
+        assertThat(violationsAfter(3, newRow)).isOne();
+    }
+
+    @Test
+    void theOldFileUnderTheNewVersionIsCaughtOnceTheUploadIsAcknowledged() {
+        table.uploadOpened();
+        assertThat(violationsAfter(2, newRow)).isZero();
+        assertThat(violationsAfter(2, oldRow)).isZero();
+        table.uploadCommitted(1, 2);
+        checker.catchUp();
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void anAnswerWaitsForAnEditThatSharesAnAcknowledgedVersion() {
+        table.editSent(KEY);
+        table.editSent(KEY + 1);
+        table.editCommitted(KEY + 1, EDITED, WHOLE_ROW, 2, 0);
+        assertThat(violationsAfter(2, EDITED)).isZero();
+        assertThat(violationsAfter(2, oldRow)).isZero();
+        table.editCommitted(KEY, EDITED, WHOLE_ROW, 2, 0);
+        checker.catchUp();
+        assertThat(model.findings.examples()).singleElement().asString().contains("gave " + Row.describe(oldRow));
+    }
+
+    @Test
+    void aVersionThatWasNeverAcknowledgedIsCaughtAtTheEnd() {
+        assertThat(violationsAfter(2, oldRow)).isZero();
+        model.checkVersions(HOT);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void aWriteThatCommittedTwiceIsCaughtByTheGapItLeaves() {
+        put(EDITED, 3);
+        model.checkVersions(HOT);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void oneCopyMayTrailAnotherButNeverItself() {
+        put(EDITED, 2);
+        answer(0, 0, 2, EDITED);
+        answer(1, 0, 1, oldRow);
+        assertThat(model.findings.violations()).isZero();
+        answer(0, 0, 1, oldRow);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void anAnswerBelowItsTokenIsCaught() {
+        put(EDITED, 2);
+        answer(0, 2, 1, oldRow);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    @Test
+    void aPatchThatFindsNoRowWhereThereIsOneIsCaught() {
+        table.editSent(KEY);
+        table.editRefused(KEY, true);
+        assertThat(model.findings.violations()).isOne();
+    }
+
+    private void put(long row, long version) {
+        assertThat(table.editSent(KEY)).isTrue();
+        table.editCommitted(KEY, row, WHOLE_ROW, version, 0);
+    }
+
+    private long violationsAfter(long version, long row) {
+        answer(0, 0, version, row);
+        checker.catchUp();
+        return model.findings.violations();
+    }
+
+    private void answer(int copy, long minVersion, long version, long row) {
+        Lookup lookup = new Lookup(HOT, copy, new int[] {KEY}, minVersion, model.seenVersion(HOT, copy), _ -> {});
+        checker.check(lookup, version, new long[] {row});
+    }
+}

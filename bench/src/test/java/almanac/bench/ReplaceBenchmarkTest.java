@@ -1,0 +1,49 @@
+package almanac.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** On real processes. */
+class ReplaceBenchmarkTest {
+    @Test
+    void aSmallRunFindsNothingWrongEndsWithItsHeadlineAndLeavesNothingBehind(@TempDir Path dir) {
+        String options = "replace --seed 1 --rows 5k --wide-columns 1 --tenants 5 --tables 20 --serving 2 --edits 100"
+                + " --hot-edits 50 --keys 5k --sample 2k --parts 2 --pace 1 --replaces 2 --pause 0 --warm-up 0 --window 1";
+
+        String output = run(options, dir);
+
+        assertThat(output.lines()).last().asString().matches("replace_live_seconds=\\d+\\.\\d\\d");
+        assertThat(dir).isEmptyDirectory();
+    }
+
+    @Test
+    void nightsOnAnAgedTableAreCheckedAndFetchLittle(@TempDir Path dir) {
+        String output = run(
+                "replace --seed 1 --rows 400k --changed 0.01 --shuffled --nights 2 --aged 12k --tables 1 --serving 1"
+                        + " --edits 20 --hot-edits 20 --keys 2k --sample 20k --pause 0 --warm-up 0 --window 1",
+                dir);
+
+        assertThat(output).contains("12,000 standing edits", "night 2", "stored as a difference");
+        String fetched =
+                output.substring(output.indexOf("night_copy_fetched_percent=")).split("[=\n]", -1)[1];
+        assertThat(Double.parseDouble(fetched)).as(output).isBetween(0.5, 30.0);
+    }
+
+    private static String run(String options, Path dir) {
+        StringWriter output = new StringWriter();
+
+        int exitCode = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute((options.replace(' ', '\n') + "\n--dir=" + dir + "\n--csv-dir=" + dir).split("\n"));
+
+        assertThat(exitCode).as(output.toString()).isZero();
+        return output.toString();
+    }
+}

@@ -1,5 +1,0 @@
-/** The benchmarks: scheduled load against a cluster, with every answer checked against a model. */
-@NullMarked
-package almanac.cli.bench;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,209 @@
+package almanac.engine.build;
+
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.copy.Staging;
+import almanac.engine.core.TableName;
+import almanac.engine.history.ClearedKeys;
+import almanac.engine.history.History;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.history.RunWriter;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.PointerStore;
+import almanac.engine.protocol.MergeRuns;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.Upload;
+import almanac.engine.protocol.Writes;
+import almanac.engine.storage.Label;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Tasks;
+import almanac.format.cells.Key;
+import almanac.format.cells.KeyHash;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.RunBuffer;
+import almanac.format.keyed.Slice;
+import almanac.format.rule.Notes;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Merges runs that are too large for a committer, away from the edit path. */
+public final class Compactor {
+    private static final int MERGES_AT_ONCE = 8;
+    /** A partition is in buffers that grow, and then in its files. */
+    private static final int COPIES = 3;
+
+    /** Chooses, a slice at a time, the records that a merge keeps. */
+    public interface Sieve {
+        Sieve ALL = (_, _) -> _ -> true;
+
+        Predicate<MergeCursor> forSlice(List<Layer> layers, Slice slice);
+    }
+
+    private final Node node;
+    private final Writes writes;
+    private final History history;
+    /** Small merges have turns of their own, because edits wait if those fall behind. */
+    private final Permits smallMerges;
+
+    private final Permits largeMerges;
+    private final Permits remnants;
+
+    public Compactor(Node node, Writes writes, History history) {
+        this.node = node;
+        this.writes = writes;
+        this.history = history;
+        this.smallMerges = new Permits(node.scheduler(), MERGES_AT_ONCE);
+        this.remnants = new Permits(node.scheduler(), MERGES_AT_ONCE);
+        this.largeMerges = new Permits(node.scheduler(), 2);
+    }
+
+    public void start() {
+        node.calls().answer(MergeRuns.class, merge -> {
+            boolean small = isSmall(node, Run.bytes(merge.inputs()));
+            return (small ? smallMerges : largeMerges).with(() -> compact(merge));
+        });
+    }
+
+    /** Merges the layers of some runs into one run. */
+    public static Run merge(Node node, List<Layer> layers, KeyHash hash, Supplier<ObjectWriter> objects, Sieve sieve) {
+        long bytes = layers.stream().mapToLong(layer -> layer.files().bytes()).sum();
+        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+        int partitionBits = Math.min(bits, Slice.bitsToSplit(bytes, node.sizes().runFileBytes()));
+        RunWriter output = new RunWriter(node, objects, hash, partitionBits)
+                .ofDifference(layers.stream().allMatch(layer -> layer.kind().isOfFile()));
+        boolean isSmall = isSmall(node, bytes);
+        String owner = isSmall ? "(small merges)" : "(large merges)";
+        for (Slice partition : Slice.ALL.split(partitionBits)) {
+            node.workspace().run(owner, COPIES * (bytes >> partitionBits), isSmall, () -> {
+                RunBuffer records = new RunBuffer();
+                for (Slice slice : partition.split(bits)) {
+                    Predicate<MergeCursor> keep = sieve.forSlice(layers, slice);
+                    MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+                    node.compute(() -> records.addAll(cursor, keep));
+                }
+                output.add(partition.index(), records);
+            });
+        }
+        return output.finish();
+    }
+
+    private static boolean isSmall(Node node, long bytes) {
+        return bytes <= 4L * node.sizes().sliceBytes();
+    }
+
+    private boolean compact(MergeRuns merge) {
+        node.catalog().awaitRevision(merge.generation());
+        Claims.Source source = Claims.Source.of(node.pointer(merge.table()));
+        Table table = node.table(merge.table());
+        int firstEdit = Collections.indexOfSubList(table.snapshot().edits(), merge.inputs());
+        boolean isOfFile = Collections.indexOfSubList(table.base().file().differences(), merge.inputs()) >= 0;
+        int firstNotes = Collections.indexOfSubList(table.base().notes(), merge.inputs());
+        if (firstEdit < 0
+                && firstNotes < 0
+                && !isOfFile
+                && Collections.indexOfSubList(table.snapshot().outcomes(), merge.inputs()) < 0) {
+            return false;
+        }
+        long clearedThrough = firstEdit == 0 ? forgettableVersion(merge.table(), table) : 0;
+        AtomicLong newestDropped = new AtomicLong();
+        long expiredBefore =
+                firstEdit < 0 ? Horizon.of(node.catalog()).outcomes().expiredBefore() : 0;
+        Sieve sieve = (layers, slice) -> {
+            if (firstNotes >= 0) {
+                return at -> firstNotes > 0 || !Notes.areEmpty(at.value());
+            }
+            Set<Key> needless = needlessClears(table, layers, slice, clearedThrough);
+            return at -> {
+                if (!needless.isEmpty() && needless.contains(at.key())) {
+                    newestDropped.accumulateAndGet(at.version(), Math::max);
+                    return false;
+                }
+                return at.version() >= expiredBefore;
+            };
+        };
+        try (Output output = new Output(new Label(merge.table(), merge.generation()), source)) {
+            Run run = isOfFile
+                    ? merge(node, FileLayer.layersOf(merge.inputs()), table.hash(), output::objects, Sieve.ALL)
+                    : merge(node, Run.layers(merge.inputs()), table.hash(), output::objects, sieve);
+            if ((firstEdit >= 0 || isOfFile) && output.claim != null) {
+                Staging staging = new Staging(node, merge.table(), output.claim.guard());
+                staging.add(run.files());
+                staging.awaitBriefly();
+            }
+            List<PointerStore.Condition> guards = output.claim == null ? List.of() : List.of(output.claim.guard());
+            writes.send(merge.table(), new Operation.Compact(merge.inputs(), run, newestDropped.get(), guards));
+            // No edit waits for this.
+            node.scheduler()
+                    .start(
+                            "remnants",
+                            () -> remnants.with(() -> Tasks.attempt(
+                                    "save remnants",
+                                    () -> new RemnantWriter(node, merge.table(), table).write(merge.inputs(), run))));
+        }
+        return true;
+    }
+
+    /** No upload that is open, or may yet be opened, has a base before this version. */
+    private long forgettableVersion(TableName name, Table table) {
+        long openBases =
+                Upload.of(node.catalog(), name).mapToLong(Upload::base).min().orElse(Long.MAX_VALUE);
+        long oldest = history.oldestCommit(table);
+        return oldest <= 1 ? 0 : Math.min(openBases, oldest);
+    }
+
+    /**
+     * Keys whose edits have all ended long ago. In the oldest run, their entries hide nothing. One with a note that
+     * outlasts edits keeps its entry, so that the next upload meets the key and ends that note.
+     */
+    private Set<Key> needlessClears(Table table, List<Layer> layers, Slice slice, long through) {
+        if (through == 0) {
+            return Set.of();
+        }
+        return ClearedKeys.needless(
+                node,
+                table,
+                layers,
+                slice,
+                through,
+                (noted, cellCount) ->
+                        Notes.areOfErasedRow(noted, cellCount) || Notes.haveLastingValue(noted, cellCount));
+    }
+
+    /** Opens a claim only if the output needs objects of its own. */
+    private final class Output implements AutoCloseable {
+        private final Label label;
+        private final Claims.Source source;
+        private Claims.@Nullable Held claim;
+        private @Nullable ObjectWriter objects;
+
+        Output(Label label, Claims.Source source) {
+            this.source = source;
+            this.label = label;
+        }
+
+        ObjectWriter objects() {
+            if (objects == null) {
+                claim = node.claims().open(null, source);
+                objects = new ObjectWriter(node, claim.id(), 0).labelled(label);
+            }
+            return objects;
+        }
+
+        @Override
+        public void close() {
+            if (claim != null) {
+                claim.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,328 @@
+package almanac.engine.build;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.admit.Workspace;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.history.RunWriter;
+import almanac.engine.node.Node;
+import almanac.engine.protocol.Duplicates;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Key;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.RecordSorter;
+import almanac.format.keyed.Records;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.RunBuffer;
+import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.view.Overlay;
+import almanac.format.view.RowMatcher;
+import almanac.format.view.TableView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Works out the run that turns a table's previous file into an uploaded one. The upload is given as its new rows, and the
+ * numbers of the previous rows that it repeats. Whatever else the previous file has is removed. The work follows the rows
+ * that differ, and not the file.
+ */
+final class Difference {
+    private static final int AT_ONCE = 32;
+    private static final int LOOKUP_BYTES = 4 << 20;
+    private static final int KEYS_AT_ONCE = 256;
+    private static final int GONE_AT_ONCE = 32 << 10;
+    private static final int SORTED_SLICE_BYTES = 256 << 10;
+    private static final byte[] NO_CELLS = new byte[0];
+    private static final Value REMOVED = new Value(Layer.Kind.REMOVED, NO_CELLS);
+
+    /** @param rows the uploaded file's distinct keys */
+    record Result(Run run, FileChanges changes, long rows) {}
+
+    private final Node node;
+    private final PreviousFile.Open previous;
+    private final TableView view;
+    private final RoaringBitmap repeated;
+    /** Whether the rows that were replaced were all noted as the file arrived, so that few need looking up again. */
+    private final boolean knowsReplaced;
+
+    private final Duplicates duplicates;
+    private final RecordSorter fresh;
+    private final long spareBytes;
+
+    // The threads that compare share what follows.
+    /** The previous file's keys that are among the new rows and not among those repeated: those with a number. */
+    private final RoaringBitmap kept;
+    /** The others, which an earlier difference added or a keyed file has. */
+    private final LongAdder keptWithoutNumber = new LongAdder();
+
+    private final LongAdder changed = new LongAdder();
+
+    /** It runs within {@link Workspace#sorting}, which gives {@code spareBytes}. */
+    Difference(
+            Node node,
+            PreviousFile.Open previous,
+            Repeats repeats,
+            Duplicates duplicates,
+            RowSet rows,
+            long spareBytes) {
+        this.spareBytes = spareBytes;
+        this.node = node;
+        this.previous = previous;
+        this.view = previous.local().view();
+        this.repeated = repeats.rows();
+        RoaringBitmap replaced = repeats.replaced();
+        this.knowsReplaced = replaced != null;
+        this.kept = replaced != null ? replaced.clone() : new RoaringBitmap();
+        changed.add(kept.getLongCardinality());
+        this.duplicates = duplicates;
+        this.fresh = sorterFor(rows.recordBytes());
+        SortedRows.addAll(node, rows, duplicates, fresh, spareBytes);
+    }
+
+    /** About how many bytes of records are new, or else of the previous rows that aren't repeated. */
+    static long bytes(FileLayer file, RoaringBitmap repeated, RowSet fresh) {
+        return Math.max(fresh.recordBytes(), bytesOf(file, file.rows() - repeated.getLongCardinality()));
+    }
+
+    /**
+     * Each file is announced once it is saved, so that the copies fetch it while the others are made.
+     *
+     * @param isCountSure whether the previous file's count tells how many of its rows are gone
+     */
+    Result write(boolean isCountSure, ObjectWriter objects, Consumer<FileRef> onSaved) {
+        Run inserts = runOf(fresh, objects, onSaved, this::compare);
+        long shared = repeated.getLongCardinality() + kept.getLongCardinality() + keptWithoutNumber.sum();
+        long lacking = previous.file().rows() - shared;
+        RecordSorter gone = sorterFor(bytesOf(previous.file(), lacking) / 2);
+        findGone(isCountSure ? lacking : Long.MAX_VALUE, gone);
+        Run deletes = runOf(
+                gone,
+                objects,
+                onSaved,
+                (slice, out) ->
+                        gone.visit(slice, (_, _) -> NO_CELLS, (hash, at) -> out.add(new Key(hash, at.key()), REMOVED)));
+        Run run = new Run(inserts.inserts(), deletes.deletes(), 0);
+        if (isCountSure && run.deletes().rows() != lacking) {
+            throw new IllegalStateException(
+                    "a difference removes " + run.deletes().rows() + " rows, where the file lacks " + lacking);
+        }
+        long added = run.inserts().rows() - changed.sum();
+        return new Result(
+                run, new FileChanges(added, changed.sum(), run.deletes().rows()), shared + added);
+    }
+
+    private static long bytesOf(FileLayer file, long rows) {
+        RowSet set = file.rowSet();
+        return set.isEmpty() ? 0 : (long) ((double) rows / set.rows() * set.recordBytes());
+    }
+
+    private RecordSorter sorterFor(long bytes) {
+        return new RecordSorter(
+                view.hash(),
+                Slice.bitsToSplit(
+                        bytes, Math.min(SORTED_SLICE_BYTES, node.sizes().sliceBytes())));
+    }
+
+    private void compare(Slice slice, RunBuffer out) {
+        RowMatcher numbers = view.rows() == null ? null : new RowMatcher(view);
+        IntStream.Builder keptRows = IntStream.builder();
+        for (Slice part : slice.split(fresh.bits())) {
+            List<Key> keys = new ArrayList<>();
+            List<byte[]> cells = new ArrayList<>();
+            fresh.visit(part, duplicates::choose, (hash, at) -> {
+                keys.add(new Key(hash, at.key()));
+                cells.add(at.value());
+            });
+            boolean[] isUnchanged = new boolean[keys.size()];
+            int[] unsure = unsureAmong(keys);
+            lookUp(view, Arrays.stream(unsure).mapToObj(keys::get).toList(), (before, position) -> {
+                int index = unsure[position];
+                isUnchanged[index] = Arrays.equals(cells.get(index), before);
+                if (before != null) {
+                    keep(
+                            keys.get(index),
+                            numbers == null ? -1 : numbers.rowOf(keys.get(index)),
+                            isUnchanged[index],
+                            keptRows);
+                }
+            });
+            for (int index = 0; index < isUnchanged.length; index++) {
+                if (!isUnchanged[index]) {
+                    out.add(keys.get(index), new Value(Layer.Kind.CHANGED, cells.get(index)));
+                }
+            }
+        }
+        RoaringBitmap more = RoaringBitmap.bitmapOfUnordered(keptRows.build().toArray());
+        synchronized (kept) {
+            kept.or(more);
+        }
+    }
+
+    /** The positions of the keys to look up. Any other is new, or has replaced a row with a number. */
+    private int[] unsureAmong(List<Key> keys) {
+        Value[] differences = knowsReplaced ? differencesOf(keys) : null;
+        return IntStream.range(0, keys.size())
+                .filter(index -> differences == null || differences[index] != null)
+                .toArray();
+    }
+
+    private @Nullable Value[] differencesOf(List<Key> keys) {
+        return Overlay.newest(
+                view.layers(),
+                keys.stream().mapToLong(Key::hash).toArray(),
+                index -> keys.get(index).bytes());
+    }
+
+    /** Counts a key that is among the new rows, and in the previous file too. */
+    private void keep(Key key, long number, boolean isUnchanged, IntStream.Builder keptRows) {
+        if (number < 0) {
+            keptWithoutNumber.increment();
+        } else if (knowsReplaced) {
+            return;
+        } else if (!repeated.contains((int) number)) {
+            keptRows.add((int) number);
+        } else if (!isUnchanged) {
+            throw Duplicates.refusal(key.bytes());
+        }
+        changed.add(isUnchanged ? 0 : 1);
+    }
+
+    /** Adds the keys of the previous file that the upload lacks, of which there are at most so many. A key may come several times. */
+    private void findGone(long count, RecordSorter gone) {
+        FileLayer file = previous.file();
+        LongAdder found = new LongAdder();
+        inParallel(
+                count == 0 ? 0 : file.rowSet().files().size(),
+                number -> goneFromRowFile(number, keys -> add(keys, gone, found)));
+        // Rows without a number are searched only if the count shows that one of them is gone.
+        if (found.sum() < count) {
+            int bits = Math.max(
+                    fresh.bits(), Slice.bitsFor(file.layers(), node.sizes().sliceBytes()));
+            inParallel(1 << bits, index -> add(goneWithoutNumber(new Slice(bits, index)), gone, found));
+        }
+    }
+
+    private static void add(List<Key> keys, RecordSorter gone, LongAdder found) {
+        Encoder records = new Encoder();
+        keys.forEach(key -> Records.write(key.bytes(), NO_CELLS, records));
+        gone.addAll(Records.of(records));
+        found.add(keys.size());
+    }
+
+    private void goneFromRowFile(int number, Consumer<List<Key>> gone) {
+        IndexedRows rows = requireNonNull(view.rows());
+        long first = rows.firstRow(number);
+        long end = rows.firstRow(number + 1);
+        RoaringBitmap others = RoaringBitmap.bitmapOfRange(first, end);
+        others.andNot(repeated.selectRange(first, end));
+        others.andNot(kept.selectRange(first, end));
+        int[] all = others.toArray();
+        for (int from = 0; from < all.length; from += GONE_AT_ONCE) {
+            gone.accept(
+                    standing(number, first, Arrays.copyOfRange(all, from, Math.min(all.length, from + GONE_AT_ONCE))));
+        }
+    }
+
+    /** The keys of those of a row file's rows that stand in the previous file. */
+    private List<Key> standing(int file, long first, int[] numbers) {
+        List<Key> keys = new ArrayList<>();
+        previous.places(file)
+                .visit(
+                        Arrays.stream(numbers).map(row -> (int) (row - first)).iterator(),
+                        at -> keys.add(Key.of(view.hash(), at.key())));
+        // Only a key that a difference has may have been removed before, or stand in another row.
+        Value[] differences = differencesOf(keys);
+        RowMatcher matcher = new RowMatcher(view);
+        return IntStream.range(0, numbers.length)
+                .filter(index -> differences[index] == null
+                        || (!differences[index].kind().deletes()
+                                && (int) matcher.rowOf(keys.get(index)) == numbers[index]))
+                .mapToObj(keys::get)
+                .toList();
+    }
+
+    private List<Key> goneWithoutNumber(Slice slice) {
+        Set<Key> sent = new HashSet<>();
+        Slice around = new Slice(fresh.bits(), slice.index() >>> (slice.bits() - fresh.bits()));
+        fresh.visit(around, duplicates::choose, (hash, at) -> sent.add(new Key(hash, at.key())));
+        List<Key> keys = new ArrayList<>();
+        for (MergeCursor at = MergeCursor.of(view.layers(), view.hash(), slice); at.nextRow(); ) {
+            Key key = at.key();
+            if (!sent.contains(key)) {
+                keys.add(key);
+            }
+        }
+        List<Key> gone = new ArrayList<>();
+        lookUp(view.below(view.layers().size()), keys, (inRowFiles, index) -> {
+            if (inRowFiles == null) {
+                gone.add(keys.get(index));
+            }
+        });
+        return gone;
+    }
+
+    /** Hands over the cells of each key, or null, with its position. */
+    private static void lookUp(TableView view, List<Key> keys, ObjIntConsumer<byte @Nullable []> each) {
+        for (int next = 0; next < keys.size(); ) {
+            List<Key> some = keys.subList(next, Math.min(keys.size(), next + KEYS_AT_ONCE));
+            Rows rows = view.lookupFirst(
+                    Keys.of(some.size(), index -> some.get(index).bytes()), LOOKUP_BYTES);
+            for (int index = 0; index < rows.count(); index++) {
+                each.accept(rows.stored(index), next++);
+            }
+        }
+    }
+
+    private void inParallel(int count, IntConsumer work) {
+        Tasks.forEach(
+                node.scheduler(),
+                count,
+                AT_ONCE,
+                index -> previous.local().compute(() -> {
+                    work.accept(index);
+                    return true;
+                }));
+    }
+
+    /** The files of a sorter's keys. Each partition is one thread's work. */
+    private Run runOf(
+            RecordSorter keys, ObjectWriter objects, Consumer<FileRef> onSaved, BiConsumer<Slice, RunBuffer> work) {
+        long bytes = keys.bytes();
+        int most = node.sizes().runFileBytes();
+        int bits = Math.min(keys.bits(), Slice.bitsToSplit(bytes, Math.clamp(bytes / AT_ONCE, most / 16, most / 4)));
+        RunWriter run = new RunWriter(node, () -> objects, view.hash(), bits)
+                .ofDifference(true)
+                .announcing(onSaved);
+        Tasks.forEach(
+                node.scheduler(),
+                1 << bits,
+                Workspace.atOnce(spareBytes, Workspace.PARTITION_COPIES * (bytes >> bits), AT_ONCE),
+                partition -> run.add(partition, previous.local().compute(() -> {
+                    RunBuffer out = new RunBuffer();
+                    work.accept(new Slice(bits, partition), out);
+                    return out;
+                })));
+        return run.finish();
+    }
+}

@@ -1,0 +1,106 @@
+package almanac.engine.build;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.protocol.Upload;
+import almanac.engine.rebase.Replacement;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.task.Permits;
+import almanac.engine.task.Tasks;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowFile;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import almanac.format.view.StandingRows;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Stores a file that has arrived as its {@link Difference} from the previous one, if that is small enough. Tasks only. */
+public record DifferenceBuilder(Node node, Workshop workshop, Upload upload, Arrivals arrivals, Table table) {
+    private static final int FILES_AT_ONCE = 16;
+
+    /** Null if the file should be stored whole. */
+    public @Nullable Replacement build(
+            Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak, ObjectWriter objects) {
+        arrivals.likeness.stop();
+        FileLayer file = table.base().file();
+        long room = workshop.roomOver(file);
+        long bytes = Difference.bytes(file, repeats.rows(), fresh);
+        if (room == 0 || (repeats.isEmpty() ? !isLikeKeyedFile(schema, fresh) : bytes > room)) {
+            return null;
+        }
+        PreviousFile.Open previous = arrivals.previous.open(table);
+        LongFunction<Difference.Result> compare = spareBytes -> new Difference(
+                        node, previous, repeats, upload.options().duplicates(), fresh, spareBytes)
+                .write(table.isCountSure(), objects, saved -> {
+                    if (!upload.options().dryRun()) {
+                        arrivals.staging.add(List.of(saved));
+                    }
+                });
+        Difference.Result result = workshop.inTurn(
+                bytes, () -> node.workspace().sorting(upload.table().tenant(), bytes, compare));
+        return (repeats.isEmpty() && result.run().bytes() > room)
+                        || !workshop.quotaAllows(upload.table(), file, result.run())
+                ? null
+                : Replacement.ofDifference(schema, result.run(), result.changes(), result.rows(), endsWithLineBreak);
+    }
+
+    /** All the rows of a file that is stored whole after all. */
+    public RowSet withRepeated(RowSet fresh, Repeats repeats, RowFileWriter writer) {
+        try (writer) {
+            Permits adding = new Permits(node.scheduler(), 1);
+            LocalTables.Local local = arrivals.previous.open(table).local();
+            RoaringBitmap repeated = repeats.rows();
+            IndexedRows rows = requireNonNull(local.view().rows());
+            Tasks.forEach(node.scheduler(), rows.set().files().size(), FILES_AT_ONCE, index -> {
+                if (repeated.intersects(rows.firstRow(index), rows.firstRow(index + 1))) {
+                    node.workspace()
+                            .run(
+                                    upload.table().tenant(),
+                                    rows.set().files().get(index).length(),
+                                    () -> {
+                                        List<RowFile.Frames> copied = local.compute(() -> new StandingRows(local.view())
+                                                .ofRowFile(index, row -> repeated.contains((int) row)));
+                                        adding.with(() -> {
+                                            copied.forEach(writer::add);
+                                            return true;
+                                        });
+                                    });
+                }
+            });
+            return new RowSet(Stream.concat(fresh.files().stream(), writer.finish().stream())
+                    .toList());
+        }
+    }
+
+    /** A keyed file numbers no rows, so a small table is compared once all of it is here. */
+    private boolean isLikeKeyedFile(Schema schema, RowSet fresh) {
+        FileLayer file = table.base().file();
+        long most = 2L * node.sizes().keyedBytes();
+        if (!file.rowSet().isEmpty()
+                || !arrivals.likeness.hasSameColumns(table, schema)
+                || fresh.recordBytes() <= node.sizes().inlineBytes()
+                || Math.max(fresh.recordBytes(), file.keyed().bytes()) > most) {
+            return false;
+        }
+        FileRef first = fresh.files().getFirst();
+        return node.workspace()
+                        .with(
+                                upload.table().tenant(),
+                                first.length(),
+                                () -> arrivals.likeness.looksAlike(
+                                        table,
+                                        node.await(node.files().readOnce(first, ObjectStore.Lane.BULK)),
+                                        RowFile.HEADER_BYTES))
+                && arrivals.previous.tryToOpen(table) != null;
+    }
+}

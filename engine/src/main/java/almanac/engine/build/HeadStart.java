@@ -1,0 +1,108 @@
+package almanac.engine.build;
+
+import almanac.engine.copy.Staging;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.node.Node;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.protocol.Upload;
+import almanac.engine.rebase.Rebased;
+import almanac.engine.rebase.Rebaser;
+import almanac.engine.rebase.Replacement;
+import almanac.engine.storage.Label;
+import almanac.engine.task.Tasks;
+import almanac.format.keyed.Run;
+import almanac.format.rule.Terms;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Meets a table's many standing edits while a file is still arriving. Once that looks like the previous file, the first
+ * round is rehearsed with the previous one, so that only the keys that differ are left to meet after the last byte.
+ * Without a rehearsal the rebase is slower, and no different. Tasks only.
+ */
+public final class HeadStart implements AutoCloseable {
+    /** Up to so many slices of edits take less time to meet than a second round. */
+    private static final int FEW_SLICES = 2;
+
+    private final Node node;
+    private final Upload upload;
+    private final Staging staging;
+    private boolean mayBegin;
+    private @Nullable Rebaser rehearsing;
+    private CompletableFuture<Boolean> rehearsed = CompletableFuture.completedFuture(false);
+    private Rebaser.@Nullable Rehearsal rehearsal;
+    private long beganMillis;
+
+    public HeadStart(Node node, Upload upload, Staging staging) {
+        this.node = node;
+        this.upload = upload;
+        this.staging = staging;
+        this.mayBegin = !upload.options().dryRun() && upload.terms(0).earlier() == Terms.Earlier.STAND;
+    }
+
+    /** Another chunk of the file has come. */
+    public void carryOn(boolean isComparing) {
+        if (!isComparing || !mayBegin) {
+            return;
+        }
+        mayBegin = false;
+        Table table = node.table(upload.table());
+        if (Run.bytes(table.snapshot().edits())
+                <= (long) FEW_SLICES * node.sizes().sliceBytes()) {
+            return;
+        }
+        ObjectWriter objects = ObjectWriter.atRandom(node, upload.id())
+                .labelled(new Label(upload.table(), node.catalog().revision()));
+        Replacement same =
+                Replacement.of(table.schema(), List.of(), table.base().file()).unchanged();
+        Rebaser rebaser = new Rebaser(node, upload.table(), same, () -> objects);
+        rehearsing = rebaser;
+        beganMillis = node.nowMillis();
+        rehearsed = node.scheduler()
+                .spawn(() -> Tasks.attempt("rehearse a rebase", () -> {
+                    rehearsal = rebaser.rehearse(table, nothing());
+                    rehearsal.rebased().edits().forEach(run -> staging.add(run.files()));
+                }));
+    }
+
+    /** What is done before the rebaser meets the table as it is now, for a file that has all arrived. */
+    public Rebased before(Rebaser rebaser, Replacement replacement) {
+        if (replacement.changes() == null) {
+            close();
+            return nothing();
+        }
+        node.await(rehearsed);
+        Rebased nothing = nothing();
+        // The later rounds read the runs that the rehearsal has seen, and those last only as long as the history.
+        if (rehearsal == null
+                || nothing.terms().nowMillis() >= rehearsal.untilMillis()
+                || node.nowMillis() - beganMillis > node.settings().historyMillis() / 2) {
+            return nothing;
+        }
+        try {
+            return rebaser.correct(rehearsal, nothing.terms());
+        } catch (AlmanacException | MissingObjectException _) {
+            // Only the table as it is now can give cause for a refusal.
+            return nothing;
+        }
+    }
+
+    @Override
+    public void close() {
+        mayBegin = false;
+        if (rehearsing != null) {
+            rehearsing.stop();
+        }
+    }
+
+    private Rebased nothing() {
+        boolean reportMayStop = upload.options().replaces()
+                && !upload.isRestore()
+                && !upload.options().dryRun()
+                && node.settings().pastUploads() > 0;
+        return Rebased.nothing(upload.terms(node.clock().millisInStep()), reportMayStop);
+    }
+}

@@ -1,0 +1,251 @@
+package almanac.engine.build;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.admit.Workspace;
+import almanac.engine.copy.CopiedFile;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.history.RunWriter;
+import almanac.engine.history.TableScan;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.protocol.Upload;
+import almanac.engine.rebase.Merged;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.Nearby;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.Decoder;
+import almanac.format.cells.Key;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.KeyBatch;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.RunBuffer;
+import almanac.format.keyed.Slice;
+import almanac.format.keyed.Value;
+import almanac.format.keyed.Values;
+import almanac.format.rows.RowFile;
+import almanac.format.rows.RowSet;
+import almanac.format.rule.Notes;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a merge's rows into a run over the previous file. It reads that only by key, through the copies. Tasks only. */
+public final class MergeBuilder {
+    private static final int AT_ONCE_BITS = 3;
+    /** Rows that stay sorted in memory are outside the workspace, so they have only this part of a difference's room. */
+    private static final int SORTED_PART = 8;
+
+    private static final Value REMOVED = new Value(Layer.Kind.REMOVED, new byte[0]);
+
+    private final Node node;
+    private final Workshop workshop;
+    private final Upload upload;
+    private final Table table;
+    private final Schema schema;
+    private final CopiedFile copies;
+    private FileChanges changes = FileChanges.NONE;
+    private long namedErased;
+
+    /** Only for a dry run: the previous file's rows of the keys that it names. */
+    private final List<Run> namedBefore = new ArrayList<>();
+
+    /** The schema is the table's, without the delete column. */
+    public MergeBuilder(Node node, Workshop workshop, Upload upload, Table table, Schema schema) {
+        this.node = node;
+        this.workshop = workshop;
+        this.upload = upload;
+        this.table = table;
+        this.schema = schema;
+        this.copies = new CopiedFile(node, upload.table(), table.base().version());
+    }
+
+    public Merged build(RowSet rows, ObjectWriter objects) {
+        Run named = workshop.mergeInTurn(upload.table().tenant(), rows.recordBytes(), () -> write(rows, objects));
+        return new Merged(named, changes);
+    }
+
+    /** Of the rows that purges took out of the previous file, those that the merge has not named. */
+    public long erasedRowsLeft() {
+        // An earlier build noted erased rows, but did not count them.
+        return Math.max(0, table.base().file().erasedRows() - namedErased);
+    }
+
+    /** The table with only those rows of its file that a dry run has named. No other row can differ. */
+    public Table narrowed(Table current) {
+        if (!current.exists()) {
+            return current;
+        }
+        Base base = current.base();
+        FileLayer file = FileLayer.EMPTY.withDifferences(List.copyOf(namedBefore));
+        Base.Live content = Base.Live.of(current.schema(), file);
+        return new Table(
+                current.snapshot(),
+                new Base(base.version(), base.replacedAt(), content, base.past(), base.oldestVersion()));
+    }
+
+    /** All the rows of a file that is stored whole after all. */
+    public RowSet allRows(FileLayer file, RowFileWriter writer) {
+        try (writer;
+                TableScan scan =
+                        new TableScan(node, workshop.local(), schema, table.hash(), file.layers(), file.rowSet())) {
+            scan.forEach(
+                    1 << AT_ONCE_BITS,
+                    rows -> {
+                        RowFile.Packer packer = new RowFile.Packer();
+                        while (rows.next()) {
+                            packer.add(rows.array(), rows.start(), rows.end());
+                        }
+                        return packer.take();
+                    },
+                    writer::add);
+            return new RowSet(writer.finish());
+        }
+    }
+
+    private Run write(RowSet rows, ObjectWriter objects) {
+        long memoryBytes = Math.min(
+                workshop.differenceBytes() / SORTED_PART, 4L * node.sizes().keyedBytes());
+        SortedRows sorted = new SortedRows(
+                node, upload.table().tenant(), table.hash(), upload.options().duplicates(), rows, memoryBytes, objects);
+        if (rows.rows() > 0) {
+            node.fileRows().openIfUnheld(FileRows.Source.of(upload.table(), table));
+        }
+        int bitsForSize = Slice.bitsToSplit(rows.recordBytes(), node.sizes().runFileBytes() / 4);
+        int runBits = Math.min(sorted.bits(), Math.max(AT_ONCE_BITS, bitsForSize));
+        RunWriter run = new RunWriter(node, () -> objects, table.hash(), runBits).ofDifference(true);
+        long partitionBytes = Workspace.PARTITION_COPIES * (rows.recordBytes() >> runBits)
+                + (upload.options().dryRun() ? node.sizes().runFileBytes() : 0);
+        RunWriter before = new RunWriter(node, () -> objects, table.hash(), runBits);
+        Tasks.forEach(
+                node.scheduler(),
+                1 << runBits,
+                1 << AT_ONCE_BITS,
+                partition -> node.workspace().run(upload.table().tenant(), partitionBytes, () -> {
+                    RunBuffer records = new RunBuffer();
+                    OldRows oldRecords = upload.options().dryRun() ? new OldRows(objects) : null;
+                    for (Slice slice : new Slice(runBits, partition).split(sorted.bits())) {
+                        compare(slice, sorted.read(slice), records, oldRecords);
+                    }
+                    run.add(partition, records);
+                    if (oldRecords != null) {
+                        before.add(partition, oldRecords.records);
+                    }
+                }));
+        if (upload.options().dryRun()) {
+            namedBefore.add(before.finish());
+        }
+        return run.finish();
+    }
+
+    private void compare(Slice slice, SortedRows.Some rows, RunBuffer out, @Nullable OldRows oldOut) {
+        List<Key> keys = rows.keys();
+        for (int next = 0; next < keys.size(); ) {
+            int from = next;
+            List<Key> rest = keys.subList(from, keys.size());
+            List<byte @Nullable []> old = previousRows(slice, rest);
+            FileChanges found = node.compute(() -> add(rows, from, old, out, oldOut));
+            changes = changes.plus(found);
+            if (oldOut != null) {
+                oldOut.saveIfMany();
+            }
+            next += old.size();
+        }
+        if (table.base().file().erasedRows() > 0) {
+            Values notes = node.slices(table.hash(), Nearby.NONE, Lane.BULK)
+                    .find(Run.layers(table.base().notes()), slice, KeyBatch.of(keys));
+            long erased = node.compute(() -> IntStream.range(0, keys.size())
+                    .mapToObj(notes::get)
+                    .filter(noted -> noted != null && Notes.areOfErasedRow(noted, schema.cellCount()))
+                    .count());
+            namedErased += erased;
+        }
+    }
+
+    /** Of as many of the first keys as fit in a few megabytes. */
+    private List<byte @Nullable []> previousRows(Slice slice, List<Key> keys) {
+        List<byte @Nullable []> rows = new ArrayList<>();
+        FileRows.Source previous = FileRows.Source.of(upload.table(), table);
+        Rows copied = previous.file().rows() == 0
+                ? null
+                : copies.findFirst(Keys.of(keys.size(), index -> keys.get(index).bytes()));
+        if (copied != null) {
+            IntStream.range(0, copied.count()).forEach(index -> rows.add(copied.stored(index)));
+            return rows;
+        }
+        Values keyed = node.slices(table.hash(), Nearby.NONE, Lane.BULK)
+                .find(previous.file().layers(), slice, KeyBatch.of(keys));
+        Value[] old = IntStream.range(0, keys.size()).mapToObj(keyed::get).toArray(Value[]::new);
+        int count = node.fileRows().fillFirst(previous, keys, old, 0, Lane.BULK);
+        Arrays.stream(old, 0, count).forEach(row -> rows.add(row == null ? null : row.cellsOver(null)));
+        return rows;
+    }
+
+    private FileChanges add(
+            SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable OldRows oldOut) {
+        FileChanges found = FileChanges.NONE;
+        for (int index = 0; index < old.size(); index++) {
+            Value after = valueOf(rows.cells().get(from + index));
+            byte[] before = old.get(index);
+            Key key = rows.keys().get(from + index);
+            out.add(key, after);
+            if (oldOut != null && before != null) {
+                oldOut.add(key, before);
+            }
+            found = found.plus(FileChanges.ofRow(before, after.cellsOver(null)));
+        }
+        return found;
+    }
+
+    /** The delete column's cell comes last. */
+    private Value valueOf(byte[] cells) {
+        if (upload.options().ruleOptions().deleteColumn() == null) {
+            return new Value(Layer.Kind.CHANGED, cells);
+        }
+        Decoder in = new Decoder(cells);
+        for (int cell = 0; cell < schema.cellCount(); cell++) {
+            in.bytes();
+        }
+        int end = in.position();
+        String mark = new String(in.bytes(), UTF_8);
+        return mark.equalsIgnoreCase("true") || mark.equals("1")
+                ? REMOVED
+                : new Value(Layer.Kind.CHANGED, Arrays.copyOf(cells, end));
+    }
+
+    /** A partition's share of {@link #namedBefore}. They may be far wider than the rows that name them. */
+    private final class OldRows {
+        final ObjectWriter objects;
+        RunBuffer records = new RunBuffer();
+        long bytes;
+
+        OldRows(ObjectWriter objects) {
+            this.objects = objects;
+        }
+
+        void add(Key key, byte[] cells) {
+            records.add(key, new Value(Layer.Kind.CHANGED, cells));
+            bytes += key.bytes().length + cells.length;
+        }
+
+        /** As a run of their own. No key is in two runs, so their order doesn't count. */
+        void saveIfMany() {
+            if (bytes > node.sizes().runFileBytes() / 2) {
+                RunWriter run = new RunWriter(node, () -> objects, table.hash(), 0);
+                run.add(0, records);
+                namedBefore.add(run.finish());
+                records = new RunBuffer();
+                bytes = 0;
+            }
+        }
+    }
+}

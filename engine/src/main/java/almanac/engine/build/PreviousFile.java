@@ -1,0 +1,116 @@
+package almanac.engine.build;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.TableName;
+import almanac.engine.protocol.Upload;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.task.Tasks;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowGroups;
+import almanac.format.rows.RowPlaces;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a table's last file open on this builder for one upload, from its first use until it is closed. Tasks only. */
+public final class PreviousFile implements AutoCloseable {
+    /**
+     * @param file as it was laid out when it was opened. Its differences may have been merged since
+     * @param places of each row file, as far as they have been found
+     */
+    record Open(LocalTables.Local local, FileLayer file, Map<Integer, RowPlaces> places) {
+        /** Any thread. */
+        RowPlaces places(int number) {
+            return places.getOrDefault(
+                    number,
+                    RowPlaces.unknown(requireNonNull(local.view().rows()).file(number)));
+        }
+    }
+
+    private final Damage damage;
+    private final PreviousFiles files;
+    private final TableName name;
+    private final Damage.Check check;
+    private @Nullable Open open;
+    private boolean isClosed;
+
+    public PreviousFile(Damage damage, PreviousFiles files, Upload upload) {
+        this.damage = damage;
+        this.files = files;
+        this.name = upload.table();
+        this.check = checkFor(upload);
+    }
+
+    /** How the table is checked before an upload rests on it. Asking to overwrite is the cure for damage, so it must find all. */
+    public static Damage.Check checkFor(Upload upload) {
+        return Boolean.TRUE.equals(upload.options().overwriteEdits()) ? Damage.Check.WHOLE : Damage.Check.LAST_BYTE;
+    }
+
+    /** Null if this builder can't open it, or if the store has lost any of the table. */
+    @Nullable
+    Open tryToOpen(Table table) {
+        Tasks.attempt("open the previous file", () -> {
+            if (open == null && damage.survey(name, check) != null) {
+                throw Damage.error();
+            }
+            open(table);
+        });
+        return open;
+    }
+
+    Open open(Table table) {
+        if (open == null) {
+            LocalTables.Local opened = damage.explaining(name, () -> files.open(name, table));
+            if (open != null || isClosed) {
+                opened.close();
+            } else {
+                open = new Open(opened, table.base().file(), new ConcurrentHashMap<>());
+            }
+        }
+        if (open == null) {
+            throw Upload.overtaken();
+        }
+        return open;
+    }
+
+    /** Walks the row files while the upload arrives. Otherwise finding the keys that it lacks would, after its last byte. */
+    void findPlaces() {
+        Open walked = open;
+        IndexedRows rows = walked == null ? null : walked.local().view().rows();
+        for (int number = 0;
+                walked != null
+                        && rows != null
+                        && open != null
+                        && number < rows.set().files().size();
+                number++) {
+            RowGroups file = rows.file(number);
+            walked.places().put(number, walked.local().compute(() -> RowPlaces.of(file)));
+        }
+    }
+
+    /** Has the next use fetch the file again, and returns what to tell the upload that met the damage. */
+    public AlmanacException damaged() {
+        AlmanacException failure =
+                open == null ? Upload.overtaken() : open.local().damaged();
+        release();
+        return failure;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        release();
+    }
+
+    private void release() {
+        if (open != null) {
+            open.local().close();
+            open = null;
+        }
+    }
+}

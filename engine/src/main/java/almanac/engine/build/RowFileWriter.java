@@ -1,0 +1,145 @@
+package almanac.engine.build;
+
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.port.Scheduler;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import almanac.format.rows.RowFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Gathers frames into row files, and saves each as soon as it is full. Tasks only. */
+public final class RowFileWriter implements AutoCloseable {
+    /** Keeps a copy's arrays for hashing a file small, however short the rows. */
+    private static final int MAX_FILE_ROWS = 1 << 20;
+
+    /** Enough to keep three store nodes and their disks busy. More would only queue ahead of other uploads. */
+    private static final int SAVES_AT_ONCE = 6;
+
+    /** However crowded the outbox, less than this isn't worth a file. */
+    private static final int LEAST_FILE_SHARE = 64;
+
+    private final Scheduler scheduler;
+    private final Outbox outbox;
+    private final ObjectWriter objects;
+    private final Consumer<FileRef> onSaved;
+    private final int fileBytes;
+    private final List<RowFile.Frames> gathered = new ArrayList<>();
+    private final List<CompletableFuture<FileRef>> saves = new ArrayList<>();
+    private long heldBackBytes;
+    private int settled;
+    private long recordBytes;
+    private long rows;
+
+    /** Nothing is saved until there are more than {@code heldBackBytes} of records, unless memory is short. */
+    public RowFileWriter(
+            Scheduler scheduler,
+            Outbox outbox,
+            ObjectWriter objects,
+            int fileBytes,
+            long heldBackBytes,
+            Consumer<FileRef> onSaved) {
+        this.scheduler = scheduler;
+        this.outbox = outbox;
+        this.objects = objects;
+        this.fileBytes = fileBytes;
+        this.heldBackBytes = heldBackBytes;
+        this.onSaved = onSaved;
+    }
+
+    /** Changes how much is held back, unless saving has begun. */
+    public void holdBack(long bytes) {
+        heldBackBytes = heldBackBytes == 0 ? 0 : bytes;
+    }
+
+    /** Waits while the store is behind. Frames stay together, unless they could overfill a file that is nearly full. */
+    public void add(RowFile.Frames frames) {
+        List<RowFile.Frames> pieces = frames.recordBytes() <= RowFile.MAX_RECORD_BYTES - fileBytes
+                ? List.of(frames)
+                : scheduler.await(scheduler.compute(() -> RowFile.apart(frames)));
+        for (RowFile.Frames piece : pieces) {
+            if (piece.rows() > 0) {
+                gathered.add(piece);
+                count(piece, 1);
+            }
+        }
+        saveWhatIsDue();
+    }
+
+    /** Throws if a save has failed. */
+    public void saveWhatIsDue() {
+        settle(SAVES_AT_ONCE);
+        boolean crowded = recordBytes > fileBytes / LEAST_FILE_SHARE && outbox.staysCrowded();
+        if (crowded || recordBytes > heldBackBytes) {
+            heldBackBytes = 0;
+            while (recordBytes >= fileBytes || rows >= MAX_FILE_ROWS || (crowded && rows > 0)) {
+                save();
+            }
+        }
+    }
+
+    /** All the files, in order. If everything was held back, they are inline. */
+    public List<FileRef> finish() {
+        List<FileRef> inline = new ArrayList<>();
+        while (rows > 0) {
+            if (heldBackBytes == 0) {
+                save();
+            } else {
+                List<RowFile.Frames> content = takeFile();
+                inline.add(
+                        content.size() == 1
+                                ? RowFile.seal(content)
+                                : scheduler.await(scheduler.compute(() -> RowFile.seal(content))));
+            }
+        }
+        return Stream.concat(saves.stream().map(scheduler::await), inline.stream())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        gathered.forEach(frames -> count(frames, -1));
+        gathered.clear();
+    }
+
+    private void save() {
+        settle(SAVES_AT_ONCE - 1);
+        List<RowFile.Frames> content = takeFile();
+        saves.add(outbox.send(
+                content.stream().mapToLong(RowFile.Frames::packedBytes).sum(), () -> {
+                    FileRef sealed = scheduler.await(scheduler.compute(() -> RowFile.seal(content)));
+                    // The outbox counts these bytes once.
+                    content.clear();
+                    FileRef saved = objects.save(Address.Kind.BASE, sealed);
+                    onSaved.accept(saved);
+                    return saved;
+                }));
+    }
+
+    private void settle(int unsettled) {
+        while (settled < saves.size()
+                && (saves.size() - settled > unsettled || saves.get(settled).isDone())) {
+            scheduler.await(saves.get(settled++));
+        }
+    }
+
+    private List<RowFile.Frames> takeFile() {
+        List<RowFile.Frames> content = new ArrayList<>();
+        long fewestBytes = recordBytes - fileBytes;
+        long fewestRows = rows - MAX_FILE_ROWS;
+        while (rows > 0 && recordBytes > fewestBytes && rows > fewestRows) {
+            content.add(gathered.removeFirst());
+            count(content.getLast(), -1);
+        }
+        return content;
+    }
+
+    private void count(RowFile.Frames frames, int sign) {
+        recordBytes += (long) sign * frames.recordBytes();
+        rows += (long) sign * frames.rows();
+        outbox.gather((long) sign * frames.packedBytes());
+    }
+}

@@ -1,0 +1,378 @@
+package almanac.engine.clean;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Erasure;
+import almanac.engine.catalog.Hold;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Ids;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Transaction;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.history.Remnant;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.port.Troubles;
+import almanac.engine.protocol.Operation;
+import almanac.engine.protocol.UploadHead;
+import almanac.engine.protocol.Writes;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes what no retained snapshot, open upload or writer in flight can name. Age is never the proof:
+ *
+ * <ul>
+ *   <li>An owner that was listed, and then had no claim or upload record at a barrier, can bring in nothing more.
+ *   <li>If no table or pin named its objects at that barrier, only snapshots from before it do.
+ *   <li>Data files and parts then go at once, because a base lists the earlier ones that history keeps. Segments and
+ *       runs go once the history's horizon has passed that barrier.
+ *   <li>A run that a merge replaced goes sooner, if a remnant stands in for it: see {@link Thinning}.
+ *   <li>What a table wrote before its purge goes without that wait: see {@link Eraser}.
+ * </ul>
+ *
+ * <p>A round looks at one {@link Window} of the runs, data files and parts. It goes on to the next ones, for no longer than its
+ * pause, while an erasure or a sweep that is due needs them. So it does in its first pass, or frequent restarts would keep it
+ * from the last windows.
+ *
+ * <p>Garbage stays garbage, so two cleaners at once, or one that was paused, do no harm.
+ */
+public final class Cleaner {
+    private static final int OWNERS_PER_SWEEP = 10_000;
+    /** What an object of a listing takes of the heap. */
+    private static final int LISTED_BYTES = 128;
+    /** The same in a window, with what a round keeps for its owner if it has no other. */
+    private static final int WINDOWED_BYTES = 512;
+
+    private static final int LEAST_WINDOW = 64;
+    private static final String RUNS = ObjectNames.prefix(Address.Kind.RUN);
+    private static final String BASES = ObjectNames.prefix(Address.Kind.BASE);
+    private static final String PARTS = ObjectNames.prefix(Address.Kind.PART);
+    private static final List<String> WINDOWED = List.of(RUNS, Remnant.PREFIX, BASES, PARTS);
+    /** Each is a commit, so this many add about a quarter to a load of 4,000 edits a second. */
+    private static final int RELOCATIONS_AT_ONCE = 8;
+
+    /** What was seen beside a window. The erasures were recorded before the listings. */
+    private record Look(
+            Map<Long, List<Listed>> packs,
+            boolean hasAllPacks,
+            Map<Long, List<Listed>> segments,
+            Horizon horizon,
+            Set<Long> open,
+            List<Versioned<Pointer>> pointers,
+            List<Versioned<Erasure>> erasures,
+            boolean onHold) {}
+
+    private final Node node;
+    private final Writes writes;
+    private final Strays strays;
+    private final Folder folder;
+    private final Thinning thinning;
+    private final Eraser eraser;
+    private final Suspects suspects = new Suspects();
+    private final Clearances clearances = new Clearances();
+    private Marks marks;
+    private long horizonGeneration = -1;
+    private long horizonAtMillis;
+    private Window.Start nextWindow = Window.Start.OF_PASS;
+    private boolean isInFirstPass = true;
+
+    public Cleaner(Node node, Writes writes) {
+        this.node = node;
+        this.writes = writes;
+        this.strays = new Strays(node, writes);
+        this.thinning = new Thinning(node);
+        this.folder = new Folder(node);
+        this.eraser = new Eraser(node.scheduler(), node.store(), node.catalog(), node.workspace());
+        this.marks = new Marks(node);
+    }
+
+    public void start() {
+        Tasks.repeat(node.scheduler(), "clean", node.settings().cleaningMillis(), () -> {
+            if (isOnDuty()) {
+                round();
+            } else {
+                marks = new Marks(node);
+            }
+        });
+    }
+
+    /** One builder at a time does the upkeep, as far as the builders agree on who is alive. */
+    public boolean isOnDuty() {
+        return node.members().ranked(Role.BUILD, "cleaner").getFirst().equals(node.id());
+    }
+
+    public ToLongFunction<String> tableBytes() {
+        return marks::copyBytes;
+    }
+
+    private void round() {
+        long deadline = node.nowMillis() + node.settings().cleaningMillis();
+        Look look;
+        do {
+            look = cleanWindow();
+        } while (look != null
+                && (isInFirstPass || clearances.wantMore() || isSweepDue(look))
+                && node.nowMillis() < deadline);
+        if (look != null) {
+            finishRound(look);
+        }
+    }
+
+    /** The pass must come round to its owners, so the round goes on up to the pass's end. */
+    private boolean isSweepDue(Look look) {
+        long expiredBefore = look.horizon().history().expiredBefore();
+        return nextWindow.owner() > 0
+                && !look.onHold()
+                && node.catalog().list(Sweep.FAMILY, "").stream()
+                        .anyMatch(sweep -> sweep.get().revision() <= expiredBefore);
+    }
+
+    /** Null if another cleaner got in the way. */
+    private @Nullable Look cleanWindow() {
+        // Each step is safe without the others, so none that fails holds up the next.
+        Troubles troubles = node.scheduler().troubles();
+        troubles.attempt("close the claims on purged rows", strays::closeThoseHoldingUpErasures);
+        long listedAfter = node.catalog().revision();
+        // Packs pile up while no cleaner runs. A fold lists those of its claim again.
+        long mostPacks = node.settings().cacheBytes() / 4 / LISTED_BYTES;
+        Map<Long, List<Listed>> packs = Listings.byOwner(node.scheduler(), node.store(), ObjectNames.PACKS, mostPacks);
+        boolean hasAllPacks = packs.values().stream().mapToLong(List::size).sum() < mostPacks;
+        Map<Long, List<Listed>> segments = Listings.byOwner(node, ObjectNames.SEGMENTS);
+        long mostOfAKind = Math.max(LEAST_WINDOW, node.settings().cacheBytes() / 2 / WINDOWED.size() / WINDOWED_BYTES);
+        Window window = new Window(node.scheduler(), node.store(), WINDOWED, nextWindow, mostOfAKind);
+        Map<Long, List<Listed>> remnants = window.of(Remnant.PREFIX);
+        thinning.learn(remnants, window.of(RUNS), window::covers);
+        Map<Long, List<Listed>> runs = joined(List.of(remnants, window.of(RUNS)));
+        Map<Long, List<Listed>> lasting = joined(List.of(segments, packs, runs));
+        Map<Long, List<Listed>> bases = window.of(BASES);
+        Map<Long, List<Listed>> parts = window.of(PARTS);
+        if (!advanceHorizon()) {
+            return null;
+        }
+
+        // Nothing waits between these reads, so they are of one revision.
+        Catalog catalog = node.catalog();
+        long revision = catalog.revision();
+        Horizon horizon = Horizon.of(catalog);
+        Set<Long> open = openOwners();
+        List<Versioned<Sweep>> sweeps = catalog.list(Sweep.FAMILY, "");
+        List<Versioned<Pointer>> pointers = catalog.list(Pointer.FAMILY, "");
+        List<Versioned<Erasure>> erasures = catalog.list(Erasure.FAMILY, "");
+        boolean onHold = !catalog.list(Hold.FAMILY, "").isEmpty();
+        List<FileRef> pins = catalog.stream(Claims.Claim.FAMILY, "", "")
+                .map(claim -> claim.get().pinned())
+                .filter(Objects::nonNull)
+                .toList();
+        Set<String> claimed = strays.holdingUpErasures().stream()
+                .map(claim -> Objects.requireNonNull(claim.get().source()).table())
+                .collect(Collectors.toSet());
+
+        Marks.Live live = marks.mark(pointers, pins, horizon.history().expiredBefore());
+        // A purge may keep a table's file, so what it left is known only while the table can be read.
+        erasures.stream()
+                .filter(erasure -> marks.hasRead(erasure.name()))
+                .forEach(erasure -> live.ofOneTable().addAll(erasure.get().formerOwners()));
+        Set<Long> spared = suspects.among(
+                Stream.concat(lasting.keySet().stream(), bases.keySet().stream())
+                        .collect(Collectors.toSet()),
+                window.endsPass(),
+                live);
+        nextWindow = window.next();
+        isInFirstPass &= !window.endsPass();
+        spared.addAll(open);
+        Set<Long> unnamed = new TreeSet<>(lasting.keySet());
+        unnamed.removeIf(owner -> spared.contains(owner) || live.owners().contains(owner));
+
+        troubles.attempt("delete parts", () -> delete(parts, owner -> !open.contains(owner)));
+        boolean isClean = false;
+        if (!onHold) {
+            boolean filesAreGone = troubles.attempt("delete data files", () -> deleteDataFiles(bases, spared, live));
+            troubles.attempt("sweep", () -> sweep(sweeps, horizon, window, lasting, unnamed));
+            troubles.attempt("delete merged runs", () -> thinning.delete(unnamed));
+            LongPredicate needed =
+                    owner -> open.contains(owner) || live.owners().contains(owner);
+            boolean runsAreGone = troubles.attempt(
+                    "delete purged runs",
+                    () -> eraser.deletePurged(runs, erasures, needed, purged -> Listings.delete(node, purged)));
+            isClean = filesAreGone && runsAreGone;
+        }
+        List<Versioned<Erasure>> recorded = erasures.stream()
+                .filter(erasure -> erasure.generation() <= listedAfter)
+                .toList();
+        Predicate<Versioned<Erasure>> wasNotSpared = erasure -> !claimed.contains(erasure.name())
+                && erasure.get().formerOwners().stream()
+                        .filter(spared::contains)
+                        .flatMap(owner -> bases.getOrDefault(owner, List.of()).stream())
+                        .allMatch(object -> live.keepsDataFile(object.name()));
+        clearances.note(
+                window,
+                recorded.stream().filter(erasure -> !erasure.get().isDone()).toList(),
+                isClean ? wasNotSpared : _ -> false);
+        troubles.attempt("condemn", () -> condemn(revision, sweeps, unnamed));
+        return new Look(packs, hasAllPacks, segments, horizon, open, pointers, recorded, onHold);
+    }
+
+    /** What is done once a round, however many windows it had. {@link Strays} tells time by that. */
+    private void finishRound(Look look) {
+        Troubles troubles = node.scheduler().troubles();
+        if (!look.onHold()) {
+            troubles.attempt("erase", () -> erase(look));
+        }
+        for (long claim : folder.due(look.packs())) {
+            if (!look.open().contains(claim)) {
+                troubles.attempt("fold packs", ObjectNames.packsOf(claim), () -> folder.fold(claim));
+            }
+        }
+        troubles.attempt("close strays", strays::close);
+        troubles.attempt("release the holders of failed uploads", () -> strays.unplace(look.pointers()));
+        strays.forget(look.pointers().stream()
+                .filter(pointer -> marks.isVacant(pointer, look.horizon()))
+                .toList());
+        relocate(look.horizon().relocation().expiredBefore());
+    }
+
+    private static Map<Long, List<Listed>> joined(List<Map<Long, List<Listed>>> listings) {
+        Map<Long, List<Listed>> all = new TreeMap<>();
+        listings.forEach(listing -> listing.forEach((owner, objects) ->
+                all.computeIfAbsent(owner, _ -> new ArrayList<>(objects.size())).addAll(objects)));
+        return all;
+    }
+
+    private void erase(Look look) {
+        List<Versioned<Erasure>> erasures = look.erasures();
+        // A claim is numbered by the revision that opened it, and one that still has packs may have purged rows in
+        // them.
+        long firstWithPacks = folder.due(look.packs()).stream().reduce(Long.MAX_VALUE, Math::min);
+        eraser.dropSuperseded(erasures, look.segments());
+        boolean packsAreSeen = eraser.eraseLeftOut(erasures, folder.leftOut(look.packs())) && look.hasAllPacks();
+        eraser.eraseShares(
+                erasures,
+                look.segments(),
+                erasure -> packsAreSeen && erasure.get().revision() < firstWithPacks && clearances.has(erasure),
+                node.nowMillis() + 2 * node.settings().cleaningMillis());
+        eraser.forget(erasures, look.horizon());
+    }
+
+    /** One by one, since an upload's objects include those of its attempts that failed. */
+    private void deleteDataFiles(Map<Long, List<Listed>> bases, Set<Long> spared, Marks.Live live) {
+        Listings.delete(
+                node,
+                bases.entrySet().stream()
+                        .filter(owned -> !spared.contains(owned.getKey()))
+                        .flatMap(owned -> owned.getValue().stream())
+                        .filter(object -> !live.keepsDataFile(object.name()))
+                        .toList());
+    }
+
+    /** Adds the time that this cleaner saw pass since the last round, be that its own or another's. The swap is also the round's barrier. */
+    private boolean advanceHorizon() {
+        Catalog catalog = node.catalog();
+        catalog.sync();
+        Versioned<Horizon> record = catalog.read(Horizon.FAMILY, "");
+        long passedMillis = record.generation() == horizonGeneration
+                ? node.nowMillis() - horizonAtMillis
+                : node.clock().millis() - Horizon.of(catalog).elapsedMillis();
+        long revision = catalog.revision();
+        Horizon next = Horizon.of(catalog).advance(passedMillis, revision, node.settings());
+        horizonAtMillis = node.nowMillis();
+        horizonGeneration = -1;
+        boolean applied = catalog.swap(new Transaction().replace(record, next));
+        Versioned<Horizon> written = catalog.read(Horizon.FAMILY, "");
+        horizonGeneration = next.equals(written.value()) ? written.generation() : -1;
+        // A conflict may be with this very swap.
+        return applied || horizonGeneration >= 0;
+    }
+
+    private Set<Long> openOwners() {
+        Set<Long> open = new HashSet<>();
+        node.catalog().list(Claims.Claim.FAMILY, "").forEach(claim -> open.add(claim.generation()));
+        UploadHead.all(node.catalog()).forEach(upload -> open.add(upload.id()));
+        return open;
+    }
+
+    /** Carries out the sweeps that history has passed, for the window's owners. What a pin still names is spared, and condemned anew later. */
+    private void sweep(
+            List<Versioned<Sweep>> sweeps,
+            Horizon horizon,
+            Window window,
+            Map<Long, List<Listed>> objects,
+            Set<Long> unnamed) {
+        for (Versioned<Sweep> sweep : sweeps) {
+            if (sweep.get().revision() <= horizon.history().expiredBefore()
+                    && sweep.get().owners().stream().anyMatch(window::covers)) {
+                Set<Long> owners =
+                        sweep.get().owners().stream().filter(window::covers).collect(Collectors.toSet());
+                delete(objects, owner -> owners.contains(owner) && unnamed.contains(owner));
+                List<Long> rest = sweep.get().owners().stream()
+                        .filter(owner -> !window.covers(owner))
+                        .toList();
+                node.catalog()
+                        .swap(new Transaction()
+                                .replace(
+                                        sweep,
+                                        rest.isEmpty()
+                                                ? null
+                                                : new Sweep(sweep.get().revision(), rest)));
+            }
+        }
+    }
+
+    private void condemn(long revision, List<Versioned<Sweep>> sweeps, Set<Long> unnamed) {
+        Set<Long> condemned = new HashSet<>();
+        sweeps.forEach(
+                sweep -> sweep.get().owners().stream().filter(unnamed::contains).forEach(condemned::add));
+        List<Long> owners = unnamed.stream()
+                .filter(owner -> !condemned.contains(owner))
+                .limit(OWNERS_PER_SWEEP)
+                .toList();
+        if (!owners.isEmpty()) {
+            Versioned<Sweep> record = node.catalog().read(Sweep.FAMILY, Ids.text(revision));
+            node.catalog().swap(new Transaction().replace(record, new Sweep(revision, owners)));
+        }
+    }
+
+    /** Moves quiet tables out of old segments, for no longer than a round's pause at a time. */
+    private void relocate(long claimsBefore) {
+        List<TableName> tables = marks.needing(claimsBefore);
+        long deadline = node.nowMillis() + node.settings().cleaningMillis();
+        Tasks.forEach(node.scheduler(), tables.size(), RELOCATIONS_AT_ONCE, index -> {
+            if (node.nowMillis() < deadline) {
+                TableName table = tables.get(index);
+                node.scheduler()
+                        .troubles()
+                        .attempt(
+                                "move out of old segments",
+                                table,
+                                () -> writes.send(table, new Operation.Relocate(claimsBefore)));
+            }
+        });
+    }
+
+    private void delete(Map<Long, List<Listed>> objects, LongPredicate garbage) {
+        Listings.delete(
+                node,
+                objects.entrySet().stream()
+                        .filter(owned -> garbage.test(owned.getKey()))
+                        .flatMap(owned -> owned.getValue().stream())
+                        .toList());
+    }
+}

@@ -1,0 +1,173 @@
+package almanac.engine.clean;
+
+import almanac.engine.catalog.Claims;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.node.Node;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.ObjectStore.Listed;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.storage.PackShares;
+import almanac.engine.task.Tasks;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the packs of a closed claim into one segment. No address changes, so no swap is needed. A pack is deleted only
+ * once its bytes have been read back from the saved segment. Any other pack that can be read stays, and is swept with the segment,
+ * unless the {@link Eraser} needs it gone. A damaged one leaves a gap, and goes only if the segment is seen to have it.
+ */
+final class Folder {
+    /** In the workspace, of steps that hold a segment as it was and as it is saved. */
+    static final String OWNER = "(segments)";
+
+    static final int COPIES = 2;
+
+    private static final int READS_AT_ONCE = 64;
+
+    private final Node node;
+
+    /** The packs that their segment was seen to lack. They need no second look. */
+    private final Set<Listed> leftOut = new HashSet<>();
+
+    Folder(Node node) {
+        this.node = node;
+    }
+
+    /** Of the claims in a listing of all packs, those that still have some to fold. */
+    List<Long> due(Map<Long, List<Listed>> packs) {
+        leftOut.removeIf(pack -> !packs.containsKey(ObjectNames.owner(pack.name())));
+        return packs.entrySet().stream()
+                .filter(claim -> !leftOut.containsAll(claim.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Of a listing of all packs, those that their segments lack. */
+    List<Listed> leftOut(Map<Long, List<Listed>> packs) {
+        return packs.values().stream()
+                .flatMap(List::stream)
+                .filter(leftOut::contains)
+                .toList();
+    }
+
+    /** The claim is known to be closed, so every pack that a snapshot can name is in a listing made now. */
+    void fold(long claim) {
+        List<Listed> listed = Listings.byOwner(node, ObjectNames.packsOf(claim)).getOrDefault(claim, List.of());
+        long bytes = listed.stream().mapToLong(Listed::length).sum();
+        node.workspace().run(OWNER, COPIES * bytes, () -> fold(claim, listed));
+    }
+
+    private void fold(long claim, List<Listed> listed) {
+        Map<Listed, AlmanacException> damaged = new LinkedHashMap<>();
+        Map<Listed, byte[]> packs = readPacks(listed, damaged);
+        if (packs.isEmpty() && damaged.isEmpty()) {
+            return;
+        }
+        // Looked for after the packs: if another cleaner has deleted some of those, its segment is there by now.
+        Listed existing = segmentOf(claim);
+        if (existing != null) {
+            saveAgain(existing, packs);
+        } else if (damaged.isEmpty()) {
+            save(ObjectNames.segment(claim), join(packs));
+        } else if (packs.isEmpty()) {
+            throw damaged.values().iterator().next();
+        } else {
+            saveWithGaps(claim, packs);
+        }
+        // Where the name was taken, the other content may have stayed.
+        Listed segment = segmentOf(claim);
+        if (segment == null) {
+            return;
+        }
+        byte[] saved = read(segment);
+        List<Listed> held = new ArrayList<>();
+        packs.forEach((pack, bytes) -> (PackShares.holds(saved, position(pack), bytes) ? held : leftOut).add(pack));
+        damaged.keySet().stream()
+                .filter(pack -> PackShares.hasPack(saved, position(pack), pack.length()))
+                .forEach(held::add);
+        Listings.delete(node, held);
+        held.forEach(damaged::remove);
+        if (!damaged.isEmpty()) {
+            throw damaged.values().iterator().next();
+        }
+    }
+
+    /**
+     * Only in a segment can the sound packs be erased. Another cleaner may be able to read them all, and deletes them once its
+     * segment is saved, so this one gets a name that no other put has.
+     */
+    private void saveWithGaps(long claim, Map<Listed, byte[]> sound) {
+        try (Claims.Held unique = node.claims().open()) {
+            save(ObjectNames.nextForm(ObjectNames.segment(claim), unique.id()), join(sound));
+        }
+    }
+
+    /** A listed segment may be on one replica only, and that may be damaged. */
+    private void saveAgain(Listed segment, Map<Listed, byte[]> packs) {
+        try {
+            save(segment.name(), read(segment));
+        } catch (AlmanacException e) {
+            // The packs would bring back what is erased in a later form.
+            if (!Damage.isLoss(e) || packs.isEmpty() || !ObjectNames.isFirstForm(segment.name())) {
+                throw e;
+            }
+            byte[] joined = join(packs);
+            if (!PackShares.hasNoGap(joined, segment.length())) {
+                throw e;
+            }
+            save(ObjectNames.nextForm(segment.name(), 0), joined);
+        }
+    }
+
+    private void save(String name, byte[] segment) {
+        node.await(node.store().put(name, segment, ObjectStore.Lane.BULK));
+    }
+
+    private Map<Listed, byte[]> readPacks(List<Listed> listed, Map<Listed, AlmanacException> damaged) {
+        Map<Listed, byte[]> packs = new LinkedHashMap<>();
+        Tasks.forEach(node.scheduler(), listed.size(), READS_AT_ONCE, index -> {
+            try {
+                packs.put(listed.get(index), read(listed.get(index)));
+            } catch (MissingObjectException _) {
+                // Either its put failed and no snapshot names it, or another cleaner has finished the job.
+            } catch (AlmanacException e) {
+                if (!Damage.isLoss(e)) {
+                    throw e;
+                }
+                damaged.put(listed.get(index), e);
+            }
+        });
+        return packs;
+    }
+
+    /** In its latest form. */
+    private @Nullable Listed segmentOf(long claim) {
+        List<Listed> listed = Listings.byOwner(node, ObjectNames.segment(claim)).get(claim);
+        return listed == null ? null : listed.getLast();
+    }
+
+    private static byte[] join(Map<Listed, byte[]> packs) {
+        int length = packs.keySet().stream()
+                .mapToInt(pack -> Math.toIntExact(position(pack) + pack.length()))
+                .max()
+                .orElseThrow();
+        byte[] segment = new byte[length];
+        packs.forEach((pack, bytes) -> System.arraycopy(bytes, 0, segment, position(pack), bytes.length));
+        return segment;
+    }
+
+    static int position(Listed pack) {
+        return Math.toIntExact(ObjectNames.sequence(pack.name()));
+    }
+
+    private byte[] read(Listed object) {
+        return node.await(node.store().get(object.name(), 0, Math.toIntExact(object.length()), ObjectStore.Lane.BULK));
+    }
+}

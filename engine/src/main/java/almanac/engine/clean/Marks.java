@@ -1,0 +1,205 @@
+package almanac.engine.clean;
+
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Ids;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.port.MissingObjectException;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Troubles;
+import almanac.engine.storage.ObjectNames;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Run;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.Snapshot;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** Finds the owners of the objects that snapshots name. It reads only the tables that changed since its last look. */
+final class Marks {
+    private static final int READS_AT_ONCE = 32;
+    private static final String READ = "find the files to keep";
+
+    /** Stands for the generation of a pin's snapshot. */
+    static final long PIN = Long.MAX_VALUE;
+
+    /**
+     * @param owners of segments and runs
+     * @param dataFiles the objects of its base
+     * @param past the earlier bases that it keeps
+     * @param oldestClaim whose packs the table needs
+     * @param copyBytes what a copy of the table holds
+     * @param committed the revision of its version's commit
+     * @param newestOutcome the revision by which its last outcome expires
+     */
+    record Reach(
+            FileRef snapshot,
+            long[] owners,
+            List<Address.Stored> dataFiles,
+            List<Base.Past> past,
+            long oldestClaim,
+            long copyBytes,
+            long committed,
+            long newestOutcome) {}
+
+    /**
+     * What all the tables and pins reach.
+     *
+     * @param pastBases the owners of earlier bases, which keep all their data files
+     * @param ofOneTable the owners that are known to serve just one of the tables that could be read
+     * @param unreadable the snapshots whose reach is unknown, each with the generation of its pointer
+     */
+    record Live(
+            Set<Long> owners,
+            Set<Address.Stored> dataFiles,
+            Set<Long> pastBases,
+            Set<Long> ofOneTable,
+            Map<FileRef, Long> unreadable) {
+        boolean keepsDataFile(String name) {
+            long owner = ObjectNames.owner(name);
+            return pastBases.contains(owner)
+                    || dataFiles.contains(new Address.Stored(Address.Kind.BASE, owner, ObjectNames.sequence(name)));
+        }
+    }
+
+    private final Node node;
+    private final Map<String, Reach> tables = new ConcurrentHashMap<>();
+
+    Marks(Node node) {
+        this.node = node;
+    }
+
+    /** Tables and pins that were all read from the mirror at one revision. */
+    Live mark(List<Versioned<Pointer>> pointers, List<FileRef> pins, long historyRevision) {
+        Troubles troubles = node.scheduler().troubles();
+        Map<FileRef, Long> unreadable = new HashMap<>();
+        Tasks.forEach(node.scheduler(), pointers.size(), READS_AT_ONCE, index -> {
+            Versioned<Pointer> pointer = pointers.get(index);
+            FileRef snapshot = pointer.get().snapshot();
+            Reach known = tables.get(pointer.name());
+            if ((known == null || !known.snapshot().equals(snapshot))
+                    && !troubles.attempt(READ, pointer.name(), () -> tables.put(pointer.name(), reach(snapshot)))) {
+                tables.remove(pointer.name());
+                unreadable.put(snapshot, pointer.generation());
+            }
+        });
+        if (tables.size() + unreadable.size() > pointers.size()) {
+            tables.keySet().retainAll(pointers.stream().map(Versioned::name).collect(Collectors.toSet()));
+        }
+        List<Reach> pinned = new ArrayList<>();
+        for (FileRef pin : pins) {
+            if (!troubles.attempt(READ, "a pinned version", () -> addPinned(pin, pinned))) {
+                unreadable.put(pin, PIN);
+            }
+        }
+        List<Reach> current = List.copyOf(tables.values());
+        return node.compute(() -> live(current, pinned, unreadable, historyRevision));
+    }
+
+    private void addPinned(FileRef pin, List<Reach> reaches) {
+        try {
+            reaches.add(reach(pin));
+        } catch (MissingObjectException _) {
+            // The pin came too late, and its holder finds that out.
+        }
+    }
+
+    private static Live live(
+            List<Reach> current, List<Reach> pinned, Map<FileRef, Long> unreadable, long historyRevision) {
+        Live live = new Live(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>(), unreadable);
+        current.forEach(reach -> add(reach, historyRevision, live));
+        if (!unreadable.isEmpty()) {
+            live.owners().stream().filter(Ids::isRandom).forEach(live.ofOneTable()::add);
+            live.dataFiles().forEach(file -> live.ofOneTable().add(file.owner()));
+            live.ofOneTable().addAll(live.pastBases());
+        }
+        pinned.forEach(reach -> add(reach, historyRevision, live));
+        return live;
+    }
+
+    private static void add(Reach reach, long historyRevision, Live live) {
+        Arrays.stream(reach.owners()).forEach(live.owners()::add);
+        live.dataFiles().addAll(reach.dataFiles());
+        reach.past().stream()
+                .filter(base -> base.endRevision() >= historyRevision)
+                .forEach(base -> live.pastBases().addAll(base.owners()));
+    }
+
+    /** Whether the last look could read the table. */
+    boolean hasRead(String table) {
+        return tables.containsKey(table);
+    }
+
+    /** The size of a table's copy at the last look, or 0. Any thread. */
+    long copyBytes(String table) {
+        Reach reach = tables.get(table);
+        return reach == null ? 0 : reach.copyBytes();
+    }
+
+    /** Whether a name of the last look is no table, and all its history and the outcomes of its writes have expired. */
+    boolean isVacant(Versioned<Pointer> pointer, Horizon horizon) {
+        Reach reach = tables.get(pointer.name());
+        return reach != null
+                && !pointer.get().exists()
+                && !(pointer.get().snapshot().address() instanceof Address.Inline)
+                && reach.newestOutcome() < horizon.outcomes().expiredBefore()
+                && (pointer.get().version() == 0
+                        || reach.committed() < horizon.history().expiredBefore());
+    }
+
+    /** The tables that still need the packs of claims before this one, those that pin the oldest first. */
+    List<TableName> needing(long claimsBefore) {
+        return tables.entrySet().stream()
+                .filter(table -> table.getValue().oldestClaim() < claimsBefore)
+                .sorted(Comparator.comparingLong((Map.Entry<String, Reach> table) ->
+                                table.getValue().oldestClaim())
+                        .thenComparing(Map.Entry::getKey))
+                .map(Map.Entry::getKey)
+                .map(TableName::parse)
+                .toList();
+    }
+
+    private Reach reach(FileRef stored) {
+        Snapshot snapshot = Snapshot.decode(node.await(node.files().readOnce(stored, ObjectStore.Lane.BULK)));
+        Table table = node.snapshots().withBase(snapshot);
+        Base base = table.base();
+        List<FileRef> files = snapshot.files();
+        files.add(stored);
+        files.addAll(base.files());
+        Set<Long> owners = new HashSet<>();
+        List<Address.Stored> dataFiles = new ArrayList<>();
+        long oldestClaim = Long.MAX_VALUE;
+        for (FileRef file : files) {
+            if (file.address() instanceof Address.Packed packed) {
+                owners.add(packed.claim());
+                oldestClaim = Math.min(oldestClaim, packed.claim());
+            } else if (file.address() instanceof Address.Stored object && object.kind() == Address.Kind.RUN) {
+                owners.add(object.owner());
+            } else if (file.address() instanceof Address.Stored object) {
+                dataFiles.add(object);
+            }
+        }
+        return new Reach(
+                stored,
+                owners.stream().mapToLong(Long::longValue).toArray(),
+                List.copyOf(dataFiles),
+                base.past(),
+                oldestClaim,
+                table.bytes(),
+                snapshot.commit().revision(),
+                snapshot.outcomes().stream().mapToLong(Run::newest).max().orElse(0));
+    }
+}

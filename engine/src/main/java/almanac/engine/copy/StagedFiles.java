@@ -1,0 +1,192 @@
+package almanac.engine.copy;
+
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.PointerStore;
+import almanac.engine.storage.OpenFiles;
+import almanac.engine.storage.OpenRowSets;
+import almanac.format.cells.KeyHash;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.rows.RowSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/**
+ * What a serving node has fetched ahead of the swaps that will bring it in. It holds the row files of at most one upload
+ * for each table, since an upload may be of any size and never commit.
+ */
+final class StagedFiles {
+    /** An upload that has sent nothing for this long gives way to another of its table. */
+    private static final long YIELD_MILLIS = 3000;
+
+    /** After this long its files go even so. They are fetched again if it does go on. */
+    private static final long IDLE_MILLIS = 600_000;
+
+    /** What is held until one record in the pointer service is gone. */
+    private static final class Held {
+        final TableName table;
+        final PointerStore.Condition guard;
+        final Set<FileRef> keyed = new LinkedHashSet<>();
+        final Set<FileRef> rowFiles = new LinkedHashSet<>();
+        final List<RowSet> sets = new ArrayList<>();
+        /** Whether it didn't all fit on the disk. None of it is kept then. */
+        boolean outgrewDisk;
+
+        int callsInHand;
+        long activeMillis;
+
+        /** Once the record is gone, one more than the generation that the table's pointer had then. */
+        long endedBy;
+
+        Held(TableName table, PointerStore.Condition guard) {
+            this.table = table;
+            this.guard = guard;
+        }
+    }
+
+    private final Node node;
+    private final OpenFiles files;
+    private final OpenRowSets sets;
+    private final Map<String, Held> byGuard = new LinkedHashMap<>();
+
+    StagedFiles(Node node, OpenFiles files, OpenRowSets sets) {
+        this.node = node;
+        this.files = files;
+        this.sets = sets;
+    }
+
+    void start() {
+        node.calls().answer(Staging.Stage.class, this::stage);
+        node.calls().answer(Staging.Index.class, this::index);
+    }
+
+    /** Lets go of what has been committed or given up, unless that table's copy may be about to use it. */
+    void tidy(BiPredicate<TableName, Long> isBehindRevision) {
+        for (Held held : byGuard.values()) {
+            if (held.endedBy == 0
+                    && node.catalog().revision() >= held.guard.generation()
+                    && !node.catalog().has(held.guard.key())) {
+                held.endedBy = node.pointer(held.table).generation() + 1;
+            }
+        }
+        drop(held -> (held.endedBy > 0 && !isBehindRevision.test(held.table, held.endedBy - 1))
+                || isQuietFor(held, IDLE_MILLIS));
+    }
+
+    void drop(TableName table) {
+        drop(held -> held.table.equals(table));
+    }
+
+    private boolean stage(Staging.Stage stage) {
+        FileRef file = stage.file();
+        if (file.isRowFile() && !takesTurn(stage.table(), stage.guard(), YIELD_MILLIS)) {
+            return false;
+        }
+        Held held = heldFor(stage.table(), stage.guard());
+        if (held.outgrewDisk) {
+            return false;
+        }
+        if (!file.isRowFile()) {
+            CompletableFuture<KeyedFile> opening = files.acquire(file, stage.route());
+            if (!held.keyed.add(file)) {
+                files.release(file);
+            }
+            return await(held, opening);
+        }
+        CompletableFuture<?> opening = sets.acquireFile(file, new KeyHash(stage.seed()), stage.route());
+        if (!held.rowFiles.add(file)) {
+            sets.releaseFile(file);
+        }
+        return await(held, opening);
+    }
+
+    /** The upload that is ready to commit goes before one that is still arriving. */
+    private boolean index(Staging.Index index) {
+        if (!sets.isOpen(index.set()) && !takesTurn(index.table(), index.guard(), 0)) {
+            return false;
+        }
+        Held held = heldFor(index.table(), index.guard());
+        if (held.outgrewDisk) {
+            return false;
+        }
+        held.sets.add(index.set());
+        await(
+                held,
+                sets.acquire(
+                        index.set(),
+                        new KeyHash(index.seed()),
+                        LateRoutes.partners(
+                                node.id(), node.placement(index.table()).holders(), node.members()::isLive),
+                        () -> LateRoutes.plan(node, index.table(), index.set().files())));
+        dropRowFiles(held);
+        return true;
+    }
+
+    private boolean takesTurn(TableName table, PointerStore.Condition guard, long quietMillis) {
+        Predicate<Held> isRival = held -> held.table.equals(table)
+                && !held.guard.key().equals(guard.key())
+                && !(held.rowFiles.isEmpty() && held.sets.isEmpty())
+                && node.catalog().has(held.guard.key());
+        drop(isRival.and(held -> held.sets.isEmpty()
+                ? quietMillis == 0 || isQuietFor(held, quietMillis)
+                : isQuietFor(held, YIELD_MILLIS)));
+        return byGuard.values().stream().noneMatch(isRival);
+    }
+
+    private Held heldFor(TableName table, PointerStore.Condition guard) {
+        return byGuard.computeIfAbsent(guard.key(), _ -> new Held(table, guard));
+    }
+
+    private boolean await(Held held, CompletableFuture<?> opening) {
+        held.callsInHand++;
+        try {
+            node.await(opening);
+            return true;
+        } catch (RuntimeException e) {
+            if (MappedFiles.isFull(e)) {
+                held.outgrewDisk = true;
+                release(held);
+            }
+            throw e;
+        } finally {
+            held.callsInHand--;
+            held.activeMillis = node.nowMillis();
+        }
+    }
+
+    private boolean isQuietFor(Held held, long millis) {
+        return held.callsInHand == 0 && node.nowMillis() - held.activeMillis >= millis;
+    }
+
+    private void drop(Predicate<Held> isOver) {
+        byGuard.values().removeIf(held -> {
+            boolean over = isOver.test(held);
+            if (over) {
+                release(held);
+            }
+            return over;
+        });
+    }
+
+    private void release(Held held) {
+        held.keyed.forEach(files::release);
+        held.keyed.clear();
+        held.sets.forEach(sets::release);
+        held.sets.clear();
+        dropRowFiles(held);
+    }
+
+    private void dropRowFiles(Held held) {
+        held.rowFiles.forEach(sets::releaseFile);
+        held.rowFiles.clear();
+    }
+}

@@ -1,0 +1,80 @@
+package almanac.engine.copy;
+
+import almanac.engine.port.DiskWaits;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.view.TableView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a copy may be read on threads that all tenants share. Its reads may wait for the disk for a thousandth of the
+ * time. Past that it is cold, until its reads have been quick for long enough. Any thread; a lost update only moves that
+ * moment.
+ */
+public final class Warmth {
+    private static final int SHARE = 1000;
+
+    /** What a copy that has been quick can have saved up, and the most that a slow one can owe. */
+    private static final long CREDIT_NANOS = 250_000_000;
+
+    private static final long DEBT_NANOS = 5_000_000_000L;
+
+    /** No disk is quicker than this, so a read that is has not waited. */
+    private static final long LEAST_WAIT_NANOS = 20_000;
+
+    private static final long NANOS_PER_KEY = 1000;
+
+    /** The kernel takes the pages that have not been used, so a copy that was idle for this long may have none left. */
+    private static final long IDLE_NANOS = 1_000_000_000;
+
+    private static final int FEW_KEYS = 4;
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private volatile long coldUntilNanos = NEVER;
+    private volatile long readAtNanos = NEVER;
+
+    public boolean isCold(DiskWaits disk) {
+        return disk.nanos() < coldUntilNanos;
+    }
+
+    /** As {@link TableView#find}, and also null if the copy is cold. */
+    public @Nullable Rows findIfWarm(DiskWaits disk, TableView view, Keys keys, int mostBytes) {
+        long now = disk.nanos();
+        if (now < coldUntilNanos) {
+            return null;
+        }
+        if (now - readAtNanos > IDLE_NANOS / 2) {
+            if (now - readAtNanos > IDLE_NANOS && keys.count() > FEW_KEYS) {
+                // One key's wait is a small price for knowing, where a thousand keys' is not.
+                view.find(keys.first(1), mostBytes);
+                if (waitedNanos(disk, now, 1) > 0) {
+                    coldUntilNanos = now + CREDIT_NANOS;
+                    return null;
+                }
+            }
+            readAtNanos = now;
+        }
+        return find(disk, now, view, keys, mostBytes);
+    }
+
+    /** For a thread that may wait. */
+    public @Nullable Rows find(DiskWaits disk, TableView view, Keys keys, int mostBytes) {
+        return find(disk, disk.nanos(), view, keys, mostBytes);
+    }
+
+    private @Nullable Rows find(DiskWaits disk, long startNanos, TableView view, Keys keys, int mostBytes) {
+        Rows rows = view.find(keys, mostBytes);
+        long waited = waitedNanos(disk, startNanos, keys.count());
+        if (waited > 0) {
+            long now = startNanos + waited;
+            coldUntilNanos = Math.min(Math.max(coldUntilNanos, now - CREDIT_NANOS) + SHARE * waited, now + DEBT_NANOS);
+        }
+        return rows;
+    }
+
+    /** A thread can also be slow for want of a core, and a busy copy that was taken for cold would make that worse. */
+    private static long waitedNanos(DiskWaits disk, long startNanos, int keys) {
+        long nanos = disk.nanos() - startNanos;
+        return nanos > LEAST_WAIT_NANOS + NANOS_PER_KEY * keys && disk.hasWaited() ? nanos : 0;
+    }
+}

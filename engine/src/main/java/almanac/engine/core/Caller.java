@@ -1,0 +1,30 @@
+package almanac.engine.core;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The id of a writer's token, and its idempotency key.
+ *
+ * @param isKeyOwn false if the client sent no key, and was given a random one that it can't send again
+ * @param asSent the SHA-256 of its request as it was sent, if that has so much JSON that some node may be too small to read it
+ */
+public record Caller(String token, String idempotencyKey, boolean isKeyOwn, byte @Nullable [] asSent) {
+    public Caller(String token, String idempotencyKey, boolean isKeyOwn) {
+        this(token, idempotencyKey, isKeyOwn, null);
+    }
+
+    public Caller(String token, String idempotencyKey) {
+        this(token, idempotencyKey, true);
+    }
+
+    public Caller {
+        if (idempotencyKey.isEmpty() || idempotencyKey.length() > Limits.IDEMPOTENCY_KEY_CHARS) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "An Idempotency-Key has 1 to " + Limits.IDEMPOTENCY_KEY_CHARS + " characters.");
+        }
+    }
+
+    public Caller sentAs(byte @Nullable [] digest) {
+        return new Caller(token, idempotencyKey, isKeyOwn, digest);
+    }
+}

@@ -1,0 +1,68 @@
+package almanac.engine.core;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who asked for a write, and how a retry of it is recognised.
+ *
+ * @param key a hash of the idempotency key
+ * @param digest a hash of what was asked, which resists collisions. Null in an upload that an earlier build opened. That of
+ *     an {@link #unread} request is {@code asSent}, which is longer than any other
+ * @param fingerprint the hash of it that earlier builds stored with an outcome
+ * @param token the id of the writer's token
+ * @param asSent as in {@link Caller}
+ */
+public record Request(
+        byte[] key,
+        byte @Nullable [] digest,
+        long fingerprint,
+        String token,
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent) {
+    private static final int KEY_BYTES = 16;
+    private static final int DIGEST_BYTES = 16;
+
+    private record WithFile(Object content, @Nullable String charset, FileFormat format) {}
+
+    /** {@code content} is a record that holds all that the request says. */
+    public static Request of(Caller caller, Object content) {
+        byte[] asked = Cbor.canonical(content);
+        return new Request(
+                keyOf(caller),
+                Arrays.copyOf(Sha256.start().digest(asked), DIGEST_BYTES),
+                Cbor.fingerprintOf(asked),
+                caller.token(),
+                caller.asSent());
+    }
+
+    /**
+     * For a request with a file, whose bytes are other rows in another charset or format. Earlier builds' fingerprints
+     * leave those out.
+     */
+    public static Request of(Caller caller, Object content, Encoding encoding) {
+        Request bare = of(caller, content);
+        Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
+        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent);
+    }
+
+    /** For a request that its node can't read. Any node knows a retry of it by its bytes. */
+    public static Request unread(Caller caller) {
+        return new Request(keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null);
+    }
+
+    public static boolean isOfUnread(byte @Nullable [] digest) {
+        return digest != null && digest.length > DIGEST_BYTES;
+    }
+
+    private static byte[] keyOf(Caller caller) {
+        return Arrays.copyOf(Sha256.of(caller.idempotencyKey()), KEY_BYTES);
+    }
+
+    public static AlmanacException keyReused() {
+        return ErrorCode.IDEMPOTENCY_KEY_REUSED.because(
+                "This Idempotency-Key was used for another request. Use a new key for each write.");
+    }
+}

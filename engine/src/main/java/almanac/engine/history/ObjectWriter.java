@@ -1,0 +1,82 @@
+package almanac.engine.history;
+
+import almanac.engine.catalog.Ids;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Cbor;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.Label;
+import almanac.engine.storage.ObjectNames;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import org.jspecify.annotations.Nullable;
+
+/** Saves files as objects of one owner, a claim or an upload. */
+public final class ObjectWriter {
+    private final Node node;
+    private final long owner;
+    private @Nullable Label unsavedLabel;
+    private long sequence;
+    private boolean freesRoom;
+
+    /** Writers that share an owner have different epochs. */
+    public ObjectWriter(Node node, long owner, int epoch) {
+        this.node = node;
+        this.owner = owner;
+        this.sequence = (long) epoch << 32;
+    }
+
+    /** For one of the attempts at a part, which have no order. */
+    public static ObjectWriter atRandom(Node node, long owner) {
+        ObjectWriter writer = new ObjectWriter(node, owner, 0);
+        writer.sequence = Ids.next(node.scheduler());
+        return writer;
+    }
+
+    /** A writer of runs needs one. */
+    public ObjectWriter labelled(Label label) {
+        unsavedLabel = label;
+        return this;
+    }
+
+    /** For a purge, which must go on in a full store. */
+    public ObjectWriter freeingRoom() {
+        freesRoom = true;
+        return this;
+    }
+
+    public FileRef save(Address.Kind kind, FileRef inline) {
+        return save(new Address.Stored(kind, owner, sequence++), inline);
+    }
+
+    /** See {@link ObjectNames#isDifference}. */
+    FileRef saveDifference(FileRef inline) {
+        return save(new Address.Stored(Address.Kind.RUN, owner, sequence++ | ObjectNames.DIFFERENCE_BIT), inline);
+    }
+
+    private FileRef save(Address.Stored address, FileRef inline) {
+        Address.Kind kind = address.kind();
+        if (kind == Address.Kind.RUN && unsavedLabel != null) {
+            put(kind, Label.nameOf(owner), Cbor.encode(unsavedLabel));
+            unsavedLabel = null;
+        }
+        put(kind, ObjectNames.of(address), inline.inlineBytes());
+        return inline.at(address);
+    }
+
+    private void put(Address.Kind kind, String name, byte[] bytes) {
+        try {
+            node.await(node.store().put(name, bytes, ObjectStore.Lane.BULK));
+        } catch (AlmanacException e) {
+            if (e.code() != ErrorCode.STORAGE_FULL || (kind != Address.Kind.RUN && !freesRoom)) {
+                throw e;
+            }
+            // Edits and undo depend on runs, so these may use the room that is kept for edits.
+            node.await(
+                    freesRoom
+                            ? node.store().putToFreeRoom(name, bytes, ObjectStore.Relief.REWRITE)
+                            : node.store().put(name, bytes, ObjectStore.Lane.PROMPT));
+        }
+    }
+}

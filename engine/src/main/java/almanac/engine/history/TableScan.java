@@ -1,0 +1,126 @@
+package almanac.engine.history;
+
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.RowFileWindow;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.OpenLayer;
+import almanac.format.keyed.Records;
+import almanac.format.keyed.Slice;
+import almanac.format.rows.RowFile;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.Table;
+import almanac.format.view.Overlay;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads all the rows of a table from the store, a few megabytes at a time: first what shows of its row files, in their
+ * order, and then its keyed files. The keyed files that lie over row files are opened on this node. Tasks only.
+ */
+public final class TableScan implements AutoCloseable {
+    private final Node node;
+    private final List<Layer> layers;
+    private final KeyHash hash;
+    private final Deque<FileRef> rowFiles;
+    private final Iterator<Slice> slices;
+    private final LocalTables.@Nullable Local over;
+    private int offset = RowFile.HEADER_BYTES;
+
+    public TableScan(Node node, LocalTables local, Schema schema, KeyHash hash, List<Layer> layers, RowSet rows) {
+        this.node = node;
+        this.layers = layers;
+        this.hash = hash;
+        this.rowFiles = new ArrayDeque<>(rows.files());
+        this.slices = Slice.ALL
+                .split(Slice.bitsFor(layers, node.sizes().sliceBytes()))
+                .iterator();
+        this.over = rows.isEmpty() ? null : local.open(schema, hash, layers, RowSet.EMPTY);
+    }
+
+    public static TableScan of(Node node, LocalTables local, Table table) {
+        return new TableScan(
+                node,
+                local,
+                table.schema(),
+                table.hash(),
+                table.layers(),
+                table.base().file().rowSet());
+    }
+
+    public boolean hasNext() {
+        return !rowFiles.isEmpty() || slices.hasNext();
+    }
+
+    /** Starts to hand the next rows to some work, on another thread. Several may be under way. */
+    public <T> CompletableFuture<T> next(Function<Records, T> work) {
+        if (over == null || rowFiles.isEmpty()) {
+            Slice slice = slices.next();
+            return node.scheduler().spawn(() -> {
+                MergeCursor cursor = node.layers().open(layers, hash, slice, Lane.BULK);
+                return node.compute(() -> work.apply(cursor.rows()));
+            });
+        }
+        FileRef file = rowFiles.element();
+        RowFileWindow window = RowFileWindow.read(
+                node.scheduler(), node.files(), file, offset, node.sizes().sliceBytes(), Lane.BULK);
+        offset = window.nextOffset();
+        if (offset == 0) {
+            rowFiles.remove();
+            offset = RowFile.HEADER_BYTES;
+        }
+        LocalTables.Local local = over;
+        List<OpenLayer> open = local.view().layers();
+        return node.scheduler().spawn(() -> local.compute(() -> work.apply(shown(file, window, open))));
+    }
+
+    private Records shown(FileRef file, RowFileWindow window, List<OpenLayer> open) {
+        Encoder shown = new Encoder(node.sizes().sliceBytes() * 9 / 8);
+        // Damage in this node's own files is thrown outside the window, which would blame the store.
+        List<CorruptFileException> damage = new ArrayList<>();
+        window.forEachFrame(file, records -> {
+            try {
+                Overlay.addShown(open, hash, records, shown);
+            } catch (CorruptFileException e) {
+                damage.add(e);
+            }
+        });
+        if (!damage.isEmpty()) {
+            throw damage.getFirst();
+        }
+        return Records.of(shown);
+    }
+
+    /** Goes over all the rows that are left, and hands over the results in order. */
+    public <T> void forEach(int atOnce, Function<Records, T> work, Consumer<T> inOrder) {
+        Deque<CompletableFuture<T>> ahead = new ArrayDeque<>();
+        while (hasNext() || !ahead.isEmpty()) {
+            if (hasNext() && ahead.size() < atOnce) {
+                ahead.add(next(work));
+            } else {
+                inOrder.accept(node.await(ahead.remove()));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        if (over != null) {
+            over.close();
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package almanac.engine.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.admit.Charge;
+import almanac.engine.cluster.HeavyCalls;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.node.Node;
+import almanac.engine.storage.Damage;
+import almanac.engine.tenant.Tenant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Forwards one lookup. A copy sends no more than this node has made room for: first what most lookups need, then
+ * what a light one may, and last the size that the copy names. Tasks only.
+ */
+final class OtherCopies {
+    /** A copy that has been silent for this long may be frozen or behind, so the next is asked as well. */
+    static final long HEAD_START_MILLIS = 250;
+    /** A copy stops waiting this long before the end, so that its answer arrives in time. */
+    private static final long WAY_BACK_MILLIS = 100;
+
+    private static final long HEAVY_CALL_MILLIS = 60_000;
+    private static final int FIRST_BYTES = 8 << 10;
+    private static final int FIRST_BYTES_PER_KEY = 512;
+    private static final int FIRST_HEAVY_BYTES = 1 << 20;
+
+    private final Node node;
+    private final Lookups.Lookup lookup;
+    private final Allowance allowance;
+    private final Charge charge;
+    private final long tenantGeneration;
+    /** The most telling of the reasons that copies gave. */
+    private @Nullable AlmanacException refusal;
+    /** The holders that can't load their copies, since the store has lost files. */
+    private final Set<String> damaged = new HashSet<>();
+
+    OtherCopies(Node node, Lookups.Lookup lookup, Allowance allowance) {
+        this.node = node;
+        this.lookup = lookup;
+        this.allowance = allowance;
+        this.charge = allowance.charge;
+        this.tenantGeneration = Tenant.generation(node.catalog(), lookup.table().tenant());
+    }
+
+    /**
+     * Null if no copy is within reach.
+     *
+     * @param waitEndMillis until when copies may wait for the version
+     * @param endMillis by when one must have said that it has it
+     */
+    @Nullable
+    Answer ask(List<String> holders, long waitEndMillis, long endMillis) {
+        int room = Math.min(
+                Limits.LIGHT_BYTES,
+                FIRST_BYTES + FIRST_BYTES_PER_KEY * lookup.keys().count());
+        List<String> inOrder = new ArrayList<>(holders);
+        long lastWaitMillis = Math.min(waitEndMillis, endMillis - WAY_BACK_MILLIS);
+        Relayed.Reply reply = light(inOrder, room, lastWaitMillis, endMillis);
+        if (reply != null
+                && reply.answer() == null
+                && room < Limits.LIGHT_BYTES
+                && lookup.keys().count() <= Lookups.LIGHT_KEYS) {
+            reply = allowance.roomy(() -> roomy(inOrder, lastWaitMillis));
+        }
+        if (reply == null) {
+            if (refusal != null) {
+                throw refusal;
+            }
+            if (!damaged.isEmpty() && damaged.containsAll(holders)) {
+                throw Damage.error();
+            }
+            return null;
+        }
+        Answer light = reply.answer();
+        if (light != null) {
+            return allowance.keep(lookup.table(), light, charge::force);
+        }
+        return allowance.alone(() -> inOrder.stream()
+                .map(this::heavy)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null));
+    }
+
+    /** The second try, which may have waited long for its turn. */
+    private Relayed.@Nullable Reply roomy(List<String> holders, long waitEndMillis) {
+        if (allowance.outOfReach.contains(lookup.table())) {
+            return null;
+        }
+        holders.sort(Comparator.comparing(holder -> !node.members().isLive(holder)));
+        long endMillis = node.nowMillis() + Lookups.MAX_WAIT_MILLIS;
+        Relayed.Reply reply = light(holders, Limits.LIGHT_BYTES, waitEndMillis, endMillis);
+        if (reply == null && refusal == null) {
+            allowance.outOfReach.add(lookup.table());
+        }
+        return reply;
+    }
+
+    /** Moves the copy that replied to the front. Null if none did. */
+    private Relayed.@Nullable Reply light(List<String> holders, int room, long waitEndMillis, long endMillis) {
+        charge.awaitInTurn(room);
+        try {
+            Map.Entry<String, Relayed.Reply> first = race(holders, room, waitEndMillis, endMillis);
+            if (first == null) {
+                return null;
+            }
+            holders.remove(first.getKey());
+            holders.addFirst(first.getKey());
+            return first.getValue();
+        } finally {
+            charge.giveBack(room);
+        }
+    }
+
+    /** The first copy that has the version, with its reply. */
+    private Map.@Nullable Entry<String, Relayed.Reply> race(
+            List<String> holders, int room, long waitEndMillis, long endMillis) {
+        Map<String, CompletableFuture<Relayed.Reply>> asked = new LinkedHashMap<>();
+        Iterator<String> next = holders.iterator();
+        long untilMillis = endMillis;
+        while ((next.hasNext() || !asked.isEmpty()) && node.nowMillis() < endMillis) {
+            long now = node.nowMillis();
+            if (next.hasNext()) {
+                String holder = next.next();
+                asked.put(holder, node.calls().send(holder, relayed(waitEndMillis - now, room), endMillis - now));
+                untilMillis = now + HEAD_START_MILLIS;
+            }
+            // Once a copy has said why it can't answer, silent ones get only their head start past the wait.
+            long lastMillis = refusal == null ? endMillis : Math.max(untilMillis, waitEndMillis + HEAD_START_MILLIS);
+            long millis = Math.min(next.hasNext() ? untilMillis : lastMillis, endMillis) - now;
+            boolean heard = node.scheduler()
+                    .awaitDone(CompletableFuture.anyOf(asked.values().toArray(CompletableFuture<?>[]::new)), millis);
+            if (!heard && !next.hasNext() && node.nowMillis() >= lastMillis) {
+                break;
+            }
+            for (String holder : List.copyOf(asked.keySet())) {
+                Relayed.Reply reply = requireNonNull(asked.get(holder)).isDone()
+                        ? replyOf(holder, requireNonNull(asked.remove(holder)))
+                        : null;
+                if (reply != null) {
+                    return Map.entry(holder, reply);
+                }
+            }
+        }
+        return null;
+    }
+
+    private Relayed.@Nullable Reply replyOf(String holder, CompletableFuture<Relayed.Reply> done) {
+        try {
+            return node.await(done);
+        } catch (AlmanacException e) {
+            // The token may come from another copy that this node forwarded to, and which is further on.
+            if (e.code().isRefusal() || e.code() == ErrorCode.INTERNAL) {
+                throw e;
+            }
+            if (e.problem().details().containsKey(OwnCopies.DAMAGED)) {
+                damaged.add(holder);
+            }
+            refusal = e.code() == ErrorCode.UNAVAILABLE ? refusal : e;
+            return null;
+        }
+    }
+
+    /** Null if that copy is out of reach. Edits may make the rows grow between two tries. */
+    private @Nullable Answer heavy(String holder) {
+        for (long room = FIRST_HEAVY_BYTES; ; ) {
+            Relayed.Reply reply = heavy(holder, (int) room);
+            if (reply == null) {
+                return null;
+            }
+            Answer answer = reply.answer();
+            if (answer != null) {
+                allowance.measured(reply.neededBytes());
+                return allowance.keep(lookup.table(), answer, charge::force);
+            }
+            if (reply.neededBytes() > SlicedLookup.MAX_BYTES) {
+                allowance.measured(reply.neededBytes());
+            }
+            room = Math.min(SlicedLookup.MAX_BYTES, reply.neededBytes() + reply.neededBytes() / 16);
+        }
+    }
+
+    private Relayed.@Nullable Reply heavy(String holder, int room) {
+        long bytes = (long) room + Parcels.TRANSIT_BYTES;
+        charge.awaitInTurn(bytes);
+        try {
+            Relayed.Reply reply = HeavyCalls.callOrPassOn(node.members(), holder, relayed(0, room), HEAVY_CALL_MILLIS);
+            if (reply == null || reply.parcel() == null) {
+                return reply;
+            }
+            byte[] rows =
+                    Parcels.fetch(node.scheduler(), node.members(), holder, reply.parcel(), (int) reply.neededBytes());
+            return new Relayed.Reply(requireNonNull(reply.answer()).withRowBytes(rows), rows.length, null, null);
+        } finally {
+            charge.giveBack(bytes);
+        }
+    }
+
+    private Relayed relayed(long waitMillis, int room) {
+        return new Relayed(
+                lookup.table(), tenantGeneration, lookup.keys(), lookup.minVersion(), Math.max(0, waitMillis), room);
+    }
+}

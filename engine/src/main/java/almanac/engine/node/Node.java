@@ -1,0 +1,149 @@
+package almanac.engine.node;
+
+import almanac.engine.admit.Workspace;
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Claims;
+import almanac.engine.catalog.Directory;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.SteadyClock;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.cluster.Calls;
+import almanac.engine.cluster.Member;
+import almanac.engine.cluster.Members;
+import almanac.engine.core.Settings;
+import almanac.engine.core.TableName;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Peers;
+import almanac.engine.port.PointerStore;
+import almanac.engine.port.Scheduler;
+import almanac.engine.storage.Damage;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.LayerReader;
+import almanac.engine.storage.Nearby;
+import almanac.engine.storage.RecentPacks;
+import almanac.engine.storage.SliceReader;
+import almanac.engine.storage.Snapshots;
+import almanac.engine.storage.StoredFiles;
+import almanac.format.cells.KeyHash;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** What the roles of one node share. */
+public record Node(
+        String id,
+        Settings settings,
+        Scheduler scheduler,
+        ObjectStore store,
+        PointerStore pointers,
+        Calls calls,
+        Members members,
+        Catalog catalog,
+        Directory directory,
+        SteadyClock clock,
+        Claims claims,
+        StoredFiles files,
+        LayerReader layers,
+        FileRows fileRows,
+        Snapshots snapshots,
+        Workspace workspace) {
+
+    public static Node of(
+            String id,
+            List<Member> cluster,
+            Settings settings,
+            Scheduler scheduler,
+            ObjectStore objects,
+            PointerStore pointers,
+            Peers peers) {
+        boolean whole =
+                cluster.stream().noneMatch(member -> member.id().equals(id) && Member.onlyServes(member.roles()));
+        Calls calls = new Calls(id, scheduler, peers);
+        Catalog catalog = new Catalog(scheduler, pointers, whole);
+        Members members = new Members(cluster, scheduler, calls);
+        ObjectStore store =
+                objects.isDear() ? new RecentPacks(objects, scheduler, calls, members, catalog, settings) : objects;
+        // With a clock that stands, cached files stay until their room is needed.
+        StoredFiles files = new StoredFiles(store, settings, objects.isDear() ? () -> 0 : scheduler::monotonicMillis);
+        LayerReader layers = new LayerReader(scheduler, files);
+        Directory directory = new Directory(scheduler, catalog, members, calls, settings.cacheBytes() / 4);
+        directory.start();
+        return new Node(
+                id,
+                settings,
+                scheduler,
+                store,
+                pointers,
+                calls,
+                members,
+                catalog,
+                directory,
+                new SteadyClock(scheduler, catalog),
+                new Claims(id, scheduler, catalog, calls),
+                files,
+                layers,
+                new FileRows(id, scheduler, calls, members, catalog, layers),
+                new Snapshots(scheduler, files, settings),
+                new Workspace(
+                        scheduler, 2 * settings.cacheBytes(), settings.sizes().smallStepBytes()));
+    }
+
+    public Settings.Sizes sizes() {
+        return settings.sizes();
+    }
+
+    public long nowMillis() {
+        return scheduler.monotonicMillis();
+    }
+
+    /** Returns at once if {@link #nowMillis} has reached that. */
+    public void sleepUntil(long millis) {
+        long now = nowMillis();
+        if (now < millis) {
+            scheduler.sleep(millis - now);
+        }
+    }
+
+    public <T> T await(CompletableFuture<T> future) {
+        return scheduler.await(future);
+    }
+
+    public SliceReader slices(KeyHash hash, Nearby nearby, ObjectStore.Lane lane) {
+        return new SliceReader(scheduler, files, sizes().sliceBytes(), hash, nearby, lane);
+    }
+
+    /** Waits for heavy work that runs on other threads. */
+    public <T> T compute(Supplier<T> work) {
+        return scheduler.await(scheduler.compute(work));
+    }
+
+    /** The table's pointer in the mirror. On a node that only serves, it is absent unless the node holds the table. */
+    public Versioned<Pointer> pointer(TableName table) {
+        return catalog.read(Pointer.FAMILY, table.toString());
+    }
+
+    /** Whether the table exists, as far as the mirror knows. */
+    public boolean hasTable(TableName table) {
+        catalog.requireWhole();
+        Pointer pointer = pointer(table).value();
+        return pointer != null && pointer.exists();
+    }
+
+    /** The table as the mirror has it. */
+    public Table table(TableName table) {
+        catalog.requireWhole();
+        return damage().explaining(table, () -> snapshots.at(pointer(table).value()));
+    }
+
+    public Damage damage() {
+        return new Damage(scheduler, catalog, files);
+    }
+
+    /** The table's settings and holders in the mirror. */
+    public Placement placement(TableName table) {
+        return Objects.requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT);
+    }
+}

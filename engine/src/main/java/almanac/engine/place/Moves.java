@@ -1,0 +1,259 @@
+package almanac.engine.place;
+
+import almanac.engine.catalog.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Plans changes of placement, as few as will do. A copy is moved in two steps: one plan adds a holder, and a later one
+ * finds the table with a holder too many and takes the worst away. Copies are spread over zones before bytes are levelled.
+ */
+final class Moves {
+    /** A table gets another copy for each this many keys a second. It gives one up at half that. */
+    static final long KEYS_PER_COPY_SECOND = 500_000;
+    /** What a table weighs beside its files, so that many tiny ones spread too. */
+    private static final long TABLE_BYTES = 4096;
+
+    private static final long LARGE_BYTES = 1 << 20;
+
+    /** Nodes count as level within a tenth of the mean, or within this much. */
+    private static final long SLACK_BYTES = 16 << 20;
+
+    record Held(String table, Placement placement, long bytes, long keysPerSecond) {
+        boolean isLarge() {
+            return bytes >= LARGE_BYTES;
+        }
+
+        long weight() {
+            return bytes + TABLE_BYTES;
+        }
+    }
+
+    private final List<Held> tables;
+    private final Predicate<String> isLive;
+    private final Predicate<String> isFull;
+    private final UnaryOperator<String> zoneOf;
+
+    /** Of the nodes that can take a copy now. */
+    private final long zones;
+    /** The bytes on each node that may hold copies: not draining, and not lost. */
+    private final Map<String, Long> load = new LinkedHashMap<>();
+
+    private final Map<String, List<String>> planned = new LinkedHashMap<>();
+
+    private Moves(
+            List<Held> tables,
+            List<String> usable,
+            Predicate<String> isLive,
+            Predicate<String> isFull,
+            UnaryOperator<String> zoneOf) {
+        this.isFull = isFull;
+        this.zoneOf = zoneOf;
+        this.zones = usable.stream().filter(isLive).map(zoneOf).distinct().count();
+        this.tables = tables;
+        this.isLive = isLive;
+        usable.stream().sorted().forEach(node -> load.put(node, 0L));
+        tables.forEach(table -> table.placement().holders().forEach(node -> shift(node, table.weight())));
+    }
+
+    /**
+     * New holders for up to {@code limit} large tables, and as many small ones. Each plan for a table only adds holders,
+     * or only removes them. The two kinds are levelled apart: otherwise one large copy would drive thousands of small
+     * ones off its node, and their traffic would gather on a few others. A full node gets no copy, even if a table then lacks one.
+     */
+    static Map<String, List<String>> plan(
+            List<Held> tables,
+            List<String> usable,
+            Predicate<String> isLive,
+            Predicate<String> isFull,
+            UnaryOperator<String> zoneOf,
+            int limit) {
+        Map<String, List<String>> planned = new LinkedHashMap<>();
+        for (boolean large : List.of(true, false)) {
+            List<Held> kind =
+                    tables.stream().filter(table -> table.isLarge() == large).toList();
+            planned.putAll(new Moves(kind, usable, isLive, isFull, zoneOf).plan(limit));
+        }
+        return planned;
+    }
+
+    private Map<String, List<String>> plan(int limit) {
+        if (load.isEmpty()) {
+            return planned;
+        }
+        // Additions come first: removals may have to wait for a node that is down, and would use up the limit.
+        for (Held table : tables) {
+            if (planned.size() < limit) {
+                addMissing(table);
+            }
+        }
+        for (Held table : tables) {
+            if (planned.size() < limit) {
+                removeSpare(table);
+            }
+        }
+        if (planned.isEmpty()) {
+            level(limit);
+        }
+        return planned;
+    }
+
+    private void addMissing(Held table) {
+        long missing = Math.max(wanted(table, 1) - usableHolders(table), lacksAZone(table) ? 1 : 0);
+        if (missing <= 0) {
+            return;
+        }
+        List<String> holders = new ArrayList<>(table.placement().holders());
+        for (; missing > 0; missing--) {
+            lightest(holders, holders).ifPresent(node -> {
+                holders.add(node);
+                shift(node, table.weight());
+                planned.put(table.table(), holders);
+            });
+        }
+    }
+
+    private void removeSpare(Held table) {
+        int usable = usableHolders(table);
+        long kept = Math.min(usable, wanted(table, 2));
+        if (planned.containsKey(table.table()) || table.placement().holders().size() <= kept) {
+            return;
+        }
+        List<String> holders = new ArrayList<>(table.placement().holders());
+        if (usable < wanted(table, 1)) {
+            // No node can take the missing copy. A holder that is dead and unusable is no reason to wait for one.
+            if (holders.stream().anyMatch(isLive)
+                    && holders.removeIf(node -> !load.containsKey(node) && !isLive.test(node))) {
+                planned.put(table.table(), holders);
+            }
+            return;
+        }
+        while (holders.size() > kept) {
+            String worst = worst(holders);
+            holders.remove(worst);
+            shift(worst, -table.weight());
+        }
+        planned.put(table.table(), holders);
+    }
+
+    /** Whether two of its copies share a zone, while a zone that could take one has none. */
+    private boolean lacksAZone(Held table) {
+        if (zones < 2) {
+            return false;
+        }
+        List<String> holders = table.placement().holders();
+        long reached = holders.stream()
+                .filter(load::containsKey)
+                .map(zoneOf)
+                .distinct()
+                .count();
+        return reached < Math.min(zones, wanted(table, 1));
+    }
+
+    /** The holder to take away: one that is unusable or down, or else the fullest in the zone that has the most. */
+    private String worst(List<String> holders) {
+        return Collections.max(
+                holders,
+                Comparator.comparingLong(
+                                (String node) -> load.containsKey(node) && isLive.test(node) ? 0 : burden(node))
+                        .thenComparingInt(node -> inZoneOf(node, holders))
+                        .thenComparingLong(this::burden));
+    }
+
+    private int inZoneOf(String node, List<String> holders) {
+        if (zones < 2) {
+            return 0;
+        }
+        String zone = zoneOf.apply(node);
+        int count = 0;
+        for (String holder : holders) {
+            count += load.containsKey(holder) && zoneOf.apply(holder).equals(zone) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private int usableHolders(Held table) {
+        int usable = 0;
+        for (String node : table.placement().holders()) {
+            usable += load.containsKey(node) ? 1 : 0;
+        }
+        return usable;
+    }
+
+    /** Moves the largest tables that narrow the gap from the fullest node to the emptiest. */
+    private void level(int limit) {
+        Set<String> live = load.keySet().stream().filter(isLive).collect(Collectors.toSet());
+        LongSummaryStatistics bytes = live.stream().mapToLong(this::burden).summaryStatistics();
+        long slack = Math.max(SLACK_BYTES, (long) bytes.getAverage() / 10);
+        if (live.isEmpty() || bytes.getMax() - bytes.getMin() <= slack) {
+            return;
+        }
+        List<Held> largestFirst = tables.stream()
+                .sorted(Comparator.comparingLong(Held::weight).reversed())
+                .toList();
+        for (Held table : largestFirst) {
+            List<String> holders = table.placement().holders();
+            if (planned.size() >= limit || holders.isEmpty() || !live.containsAll(holders)) {
+                continue;
+            }
+            for (String from : holders) {
+                if (!planned.containsKey(table.table()) && burden(from) - bytes.getMin() > slack) {
+                    relieve(from, table, slack);
+                }
+            }
+        }
+    }
+
+    /** Only by a node whose coming makes {@code from} the holder to take away, so that the table stays as spread. */
+    private void relieve(String from, Held table, long slack) {
+        List<String> holders = table.placement().holders();
+        List<String> staying =
+                holders.stream().filter(node -> !node.equals(from)).toList();
+        Optional<String> to = lightest(holders, staying);
+        if (to.isPresent()
+                && worst(Stream.concat(holders.stream(), to.stream()).toList()).equals(from)) {
+            long gap = burden(from) - burden(to.get());
+            if (gap > slack && 2 * table.weight() <= gap) {
+                planned.put(
+                        table.table(),
+                        Stream.concat(holders.stream(), to.stream()).toList());
+                shift(from, -table.weight());
+                shift(to.get(), table.weight());
+            }
+        }
+    }
+
+    private long wanted(Held table, int headroom) {
+        long forTraffic = Math.ceilDiv(headroom * table.keysPerSecond(), KEYS_PER_COPY_SECOND);
+        return Math.min(load.size(), Math.max(table.placement().copies(), forTraffic));
+    }
+
+    /** Of the zones with the fewest of {@code beside}. */
+    private Optional<String> lightest(List<String> except, List<String> beside) {
+        return load.keySet().stream()
+                .filter(node -> isLive.test(node) && !isFull.test(node) && !except.contains(node))
+                .min(Comparator.comparingInt((String node) -> inZoneOf(node, beside))
+                        .thenComparingLong(this::burden));
+    }
+
+    /** Unusable nodes weigh the most, then those that are down. */
+    private long burden(String node) {
+        Long bytes = load.get(node);
+        return bytes == null ? Long.MAX_VALUE : isLive.test(node) ? bytes : Long.MAX_VALUE - 1;
+    }
+
+    private void shift(String node, long bytes) {
+        load.computeIfPresent(node, (_, total) -> total + bytes);
+    }
+}

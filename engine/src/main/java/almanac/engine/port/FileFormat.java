@@ -1,8 +1,0 @@
-package almanac.engine.port;
-
-/** How an uploaded file holds its rows. */
-public enum FileFormat {
-    CSV,
-    PARQUET,
-    JSONL
-}

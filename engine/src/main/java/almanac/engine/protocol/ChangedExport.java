@@ -1,0 +1,150 @@
+package almanac.engine.protocol;
+
+import almanac.engine.admit.Charge;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.history.History;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.rebase.Comparison;
+import almanac.engine.rebase.HandEditing;
+import almanac.engine.rebase.HandEdits;
+import almanac.engine.rebase.Preview;
+import almanac.engine.rebase.Rebased;
+import almanac.engine.rebase.Replacement;
+import almanac.engine.storage.LocalTables;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Run;
+import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file that is to be saved as edits, compared with the version that it was made from.
+ *
+ * @param schema its columns and key
+ * @param rows its distinct keys
+ * @param bytes about what its edits take in memory
+ */
+public record ChangedExport(Schema schema, HandEdits edits, long rows, long bytes, Preview preview) {
+    /** Throws the refusal, if there is one, that follows from the base and the file alone. Tasks only. */
+    public static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement file, Charge charge) {
+        Gathered gathered;
+        Preview preview;
+        try (History.Pinned base = new History(node).pin(upload.table(), upload.base())) {
+            if (!base.table().schema().hasShapeOf(file.schema())) {
+                throw upload.mismatch(base.table().schema(), file.schema().columns());
+            }
+            gathered = new Gathered(base.table().schema(), file.schema(), charge);
+            preview = node.damage()
+                    .explaining(
+                            upload.table(), () -> Comparison.of(node, local, base.table(), file, List.of(), gathered));
+        }
+        ChangedExport export = new ChangedExport(
+                file.schema(),
+                new HandEdits(gathered.columns, gathered.changes),
+                file.file().rows(),
+                gathered.bytes + (long) HandEdits.CHANGE_BYTES * gathered.changes.size(),
+                preview);
+        upload.checkRows(export.baseRows(), file.file());
+        gathered.checkLimits(preview);
+        // The edits keep all of the table's files, and this node may still have what the store has lost.
+        node.damage().requireSound(upload.table(), node.table(upload.table()).files());
+        return export;
+    }
+
+    /** Those of the table's next version. Throws the refusal, if there is one. */
+    public Run entries(Node node, Upload upload, Table table, Lane lane) {
+        upload.check(table);
+        if (!table.schema().hasKeyOf(schema)) {
+            throw Upload.conflict(table, "The table has another key column by now. Export it again.");
+        }
+        try {
+            return new HandEditing(node, upload.table(), table, upload.base(), edits).run(lane);
+        } catch (AlmanacException e) {
+            throw e.code() != ErrorCode.CONFLICT
+                    ? e
+                    : e.with("previous_rows", baseRows())
+                            .with("added", preview.added())
+                            .with("changed", preview.changed())
+                            .with("removed", preview.removed());
+        }
+    }
+
+    /** The table is the one that it has made, or for a dry run the one that it was tried on. */
+    public Outcome.Ended end(Upload upload, Table table, @Nullable String digest) {
+        boolean isDry = upload.options().dryRun();
+        UploadResult result = new UploadResult(
+                upload.id(),
+                table.version(),
+                upload.base(),
+                false,
+                rows,
+                baseRows(),
+                table.schema(),
+                Rebased.Counts.ZERO,
+                new FileChanges(preview.added(), preview.changed(), preview.removed()),
+                isDry ? preview : null,
+                RuleOptions.Mode.EDITS);
+        Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
+        return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
+    }
+
+    private long baseRows() {
+        return rows - preview.added() + preview.removed();
+    }
+
+    /** It stops at the limits, and leaves the refusal until the guards have had their say. */
+    private static final class Gathered implements Comparison.Listener {
+        /** The changes are held as they are, and then as a message or as entries. */
+        private static final int COPIES = 2;
+
+        final List<String> columns;
+        final Charge charge;
+
+        /** For each of the file's cells, its position in the base. */
+        final int[] sources;
+
+        final List<HandEdits.Change> changes = new ArrayList<>();
+        long bytes;
+
+        Gathered(Schema base, Schema file, Charge charge) {
+            this.columns = file.cellNames();
+            this.charge = charge;
+            List<String> own = base.cellNames();
+            this.sources = columns.stream()
+                    .mapToInt(column -> Schema.indexOf(own, column))
+                    .toArray();
+        }
+
+        @Override
+        public synchronized void differs(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+            long rowBytes = (long) key.length + (old == null ? 0 : old.length) + (fresh == null ? 0 : fresh.length);
+            bytes += rowBytes;
+            if (changes.size() < Limits.HAND_EDITED_ROWS && bytes <= Limits.JSON_BYTES) {
+                charge.add(COPIES * (rowBytes + HandEdits.CHANGE_BYTES));
+                changes.add(new HandEdits.Change(key, old == null ? null : inFileOrder(old), fresh));
+            }
+        }
+
+        void checkLimits(Preview all) {
+            long count = all.added() + all.changed() + all.removed();
+            if (count > changes.size()) {
+                throw ErrorCode.TOO_LARGE.because(
+                        "The file differs from its base in " + count + " rows. As edits, at most "
+                                + Limits.HAND_EDITED_ROWS + " rows and " + (Limits.JSON_BYTES >> 20)
+                                + " MiB may, old and new together. Upload it with its base alone, so that it replaces the table.");
+            }
+        }
+
+        private byte[] inFileOrder(byte[] stored) {
+            List<String> cells = Cells.decode(stored);
+            return Cells.encode(Arrays.stream(sources).mapToObj(cells::get).toList());
+        }
+    }
+}

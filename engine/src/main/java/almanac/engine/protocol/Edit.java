@@ -1,0 +1,56 @@
+package almanac.engine.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to one row.
+ *
+ * @param row values by column name; empty for a delete or a clear
+ * @param ifMatch the row must exist and have one of these quoted ETags, or any if {@code *} is among them
+ * @param ifAbsent the row must not exist
+ * @param unchangedSince neither an edit of the key nor an upload may have come after this version. Unlike an ETag, it tells of
+ *     an edit that saved the same value again
+ */
+public record Edit(
+        Op op,
+        String key,
+        Map<String, String> row,
+        @Nullable List<String> ifMatch,
+        boolean ifAbsent,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unchangedSince) {
+    public enum Op {
+        PUT,
+        PATCH,
+        DELETE,
+        /** Ends the key's edits, so that its row follows the file again. */
+        CLEAR
+    }
+
+    public Edit {
+        if (key.isEmpty()) {
+            throw ErrorCode.INVALID_REQUEST.because("A key can't be empty.");
+        }
+        if (key.getBytes(UTF_8).length > Limits.KEY_BYTES) {
+            throw ErrorCode.TOO_LARGE.because("A key has at most " + Limits.KEY_BYTES + " bytes.");
+        }
+    }
+
+    public Edit(Op op, String key, Map<String, String> row, @Nullable List<String> ifMatch, boolean ifAbsent) {
+        this(op, key, row, ifMatch, ifAbsent, null);
+    }
+
+    public static Edit of(Op op, String key, Map<String, String> row) {
+        return new Edit(op, key, row, null, false);
+    }
+
+    public boolean readsRow() {
+        return op == Op.PATCH || ifMatch != null || ifAbsent;
+    }
+}

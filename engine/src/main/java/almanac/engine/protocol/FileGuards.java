@@ -1,0 +1,38 @@
+package almanac.engine.protocol;
+
+import almanac.engine.core.ErrorCode;
+import almanac.format.snapshot.FileLayer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds back a file whose number of rows suggests that it isn't the one that was meant. */
+final class FileGuards {
+    /** A table with fewer rows may well halve. */
+    private static final long LEAST_GUARDED_ROWS = 100;
+
+    private FileGuards() {}
+
+    static void checkExpected(@Nullable Long expectedRows, long rows) {
+        if (expectedRows != null && rows != expectedRows) {
+            throw ErrorCode.ROW_COUNT_MISMATCH
+                    .because("The file has " + rows + " distinct keys, but expect_rows is " + expectedRows
+                            + ". Check that it is whole, or correct the number.")
+                    .with("rows", rows);
+        }
+    }
+
+    /** Rows that a purge has erased count on both sides, as if they were still there. */
+    static void checkShrink(long previousRows, boolean endedWithLineBreak, FileLayer file, boolean isMerged) {
+        long rows = file.rowsAsSent();
+        boolean halves = 2 * rows < previousRows;
+        boolean looksCut = rows < previousRows && endedWithLineBreak && !file.endsWithLineBreak();
+        if (previousRows >= LEAST_GUARDED_ROWS && (halves || looksCut)) {
+            throw ErrorCode.TOO_FEW_ROWS
+                    .because((isMerged ? "The merged file would have " : "The file has ") + rows
+                            + " rows, where the previous one had " + previousRows
+                            + (looksCut ? ", and it stops inside a line, as if it was cut" : "")
+                            + ". Check that it is whole. If it is, send it with allow_shrink=true.")
+                    .with("rows", rows)
+                    .with("previous_rows", previousRows);
+        }
+    }
+}

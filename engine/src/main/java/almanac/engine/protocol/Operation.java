@@ -1,0 +1,128 @@
+package almanac.engine.protocol;
+
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.Request;
+import almanac.engine.port.PointerStore;
+import almanac.engine.rebase.Rebased;
+import almanac.engine.rebase.Replacement;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Run;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.FileLayer;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a committer can be asked to do to a table. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Operation {
+    /** The bytes of uploaded rows that it brings for the pack. */
+    default long fileBytes() {
+        return switch (this) {
+            case OpenUpload(Upload _, SmallFile file) ->
+                file == null ? 0 : file.built().inlineBytes();
+            case CommitUpload commit -> commit.replacement().inlineBytes();
+            case Fold fold -> fold.output().inlineBytes();
+            case CommitEdits commit -> commit.export().bytes();
+            case Purge purge -> purge.file().inlineBytes();
+            default -> 0;
+        };
+    }
+
+    /** All or nothing, in order. */
+    @JsonTypeName("edit-rows")
+    record EditRows(Request request, List<Edit> edits) implements Operation {}
+
+    @JsonTypeName("create-table")
+    record CreateTable(Request request, Schema schema) implements Operation {}
+
+    @JsonTypeName("drop-table")
+    record DropTable(Request request) implements Operation {}
+
+    /** Changes the table's settings, and not its version. A null leaves that setting as it is. */
+    @JsonTypeName("configure")
+    record Configure(
+            Request request,
+            @Nullable Integer copies,
+            @Nullable Boolean overwriteEdits,
+            EditPolicy policy) implements Operation {}
+
+    /** Gives a request the outcome that was decided elsewhere, and changes records with it, unless its key has one. */
+    @JsonTypeName("settle")
+    record Settle(Request request, Outcome outcome, PointerStore.Swap records) implements Operation {}
+
+    /** Records an upload and its base. With a file that can be committed as it is, commits that instead. */
+    @JsonTypeName("open-upload")
+    record OpenUpload(Upload upload, @Nullable SmallFile file) implements Operation {}
+
+    /**
+     * Rebases the last few edits and swaps the base.
+     *
+     * @param guards the upload's record first, then any pin
+     * @param digest of the file, if it came in one request
+     */
+    @JsonTypeName("commit-upload")
+    record CommitUpload(
+            Upload upload,
+            List<PointerStore.Condition> guards,
+            Replacement replacement,
+            Rebased rebased,
+            @Nullable String digest)
+            implements Operation {}
+
+    /** Commits what a file changes as edits, and so ends its upload. */
+    @JsonTypeName("commit-edits")
+    record CommitEdits(
+            Upload upload,
+            PointerStore.Condition guard,
+            ChangedExport export,
+            @Nullable String digest) implements Operation {}
+
+    /** Ends an upload without committing it. */
+    @JsonTypeName("close-upload")
+    record CloseUpload(Upload upload, PointerStore.Condition guard, Outcome.Ended end) implements Operation {}
+
+    /**
+     * Substitutes a merged run for its inputs, if they are all still there.
+     *
+     * @param purgedThrough the newest of the cleared entries that it lacks, or 0
+     */
+    @JsonTypeName("compact")
+    record Compact(List<Run> inputs, Run output, long purgedThrough, List<PointerStore.Condition> guards)
+            implements Operation {}
+
+    /** Puts a file without differences in the place of the one that it was made from, if that is still there. */
+    @JsonTypeName("fold")
+    record Fold(FileLayer input, FileLayer output, PointerStore.Condition guard) implements Operation {}
+
+    /**
+     * Ends the history, and puts a file, notes and runs that hold nothing of deleted rows in the place of the table's.
+     *
+     * @param foldedAt of the base that it was made from. A later fold has given listings an order that it lacks
+     * @param erased the rows that the table's file has and {@code file} lacks
+     * @param mostBytesBehind of runs that the committer writes anew itself, while edits wait
+     * @param guards the claim that owns their objects first
+     */
+    @JsonTypeName("purge")
+    record Purge(
+            Request request,
+            long baseVersion,
+            long foldedAt,
+            FileLayer file,
+            ErasedKeys erased,
+            List<Run> notes,
+            List<Base.Past> earlierOrders,
+            Purged runs,
+            long mostBytesBehind,
+            List<PointerStore.Condition> guards)
+            implements Operation {}
+
+    /** Drops a table of a tenant that is being deleted, with its history and its outcomes. {@code guard} is the tenant's record. */
+    @JsonTypeName("wipe")
+    record Wipe(PointerStore.Condition guard) implements Operation {}
+
+    /** Copies the table's files out of the packs of old claims. */
+    @JsonTypeName("relocate")
+    record Relocate(long claimsBefore) implements Operation {}
+}

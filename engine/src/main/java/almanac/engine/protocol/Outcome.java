@@ -1,0 +1,149 @@
+package almanac.engine.protocol;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.Problem;
+import almanac.engine.rebase.Relisting;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Run;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** How a write ended. Outcomes are saved with the change itself, in the same snapshot. */
+// Outcomes are stored, so their tags never change.
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Outcome {
+    @JsonTypeName("Committed")
+    record Committed(long version) implements Outcome {}
+
+    /**
+     * A purge's end. An earlier build stored it as {@link Committed}.
+     *
+     * @param through the version from which the table was written anew. Rows that were deleted after it are not erased
+     * @param oldestVersion the one at which the history now begins
+     */
+    @JsonTypeName("Erased")
+    record Erased(long through, long oldestVersion) implements Outcome {}
+
+    @JsonTypeName("Refused")
+    record Refused(Problem problem) implements Outcome {}
+
+    /** An upload was opened. If it came in one request, this binds only its base, and its end takes this one's place. */
+    @JsonTypeName("Opened")
+    record Opened(long upload, long base, boolean resumable) implements Outcome {}
+
+    /**
+     * @param attempt tells it from a twin under the same key
+     * @param digest of its bytes as they were sent. An earlier build stored only their length and CRC, as {@code sum}
+     */
+    @JsonTypeName("PartSaved")
+    record PartSaved(
+            long attempt, long rows, long sum, @Nullable String digest) implements Outcome {}
+
+    /** A part was refused for what it holds. */
+    @JsonTypeName("PartRefused")
+    record PartRefused(Problem problem, BytesRead read) implements Outcome {}
+
+    /** The start of a body as it was sent, or all of it, by its length and CRC-32C. It only chooses between two refusals. */
+    record BytesRead(long length, long crc, Rest rest) {
+        public enum Rest {
+            UNREAD,
+            NONE,
+            /** The body itself failed there, as zstd data does that stops early. */
+            BROKEN
+        }
+    }
+
+    /**
+     * An upload's end.
+     *
+     * @param digest of the file, if it came in one request and was read to its end
+     * @param report the runs of {@link Fate}s, whose cells are in {@code schema}
+     * @param relisting null if those runs are the whole report
+     * @param read of a file that came in one request, when its builder refused it
+     */
+    @JsonTypeName("Ended")
+    record Ended(
+            long upload,
+            Upload.State state,
+            long base,
+            @Nullable UploadResult result,
+            @Nullable Problem problem,
+            @Nullable String digest,
+            @Nullable Schema schema,
+            List<Run> report,
+            @Nullable Relisting relisting,
+            @Nullable BytesRead read)
+            implements Outcome {
+
+        /** Without a relisting. */
+        public Ended(
+                long upload,
+                Upload.State state,
+                long base,
+                @Nullable UploadResult result,
+                @Nullable Problem problem,
+                @Nullable String digest,
+                @Nullable Schema schema,
+                List<Run> report) {
+            this(upload, state, base, result, problem, digest, schema, report, null, null);
+        }
+
+        public static Ended without(Upload upload, Upload.State state, Problem problem, @Nullable String digest) {
+            return new Ended(upload.id(), state, upload.base(), null, problem, digest, null, List.of());
+        }
+
+        public Ended after(@Nullable BytesRead bytes) {
+            return new Ended(upload, state, base, result, problem, digest, schema, report, relisting, bytes);
+        }
+
+        /** As a reply needs it. */
+        public Ended withoutReport() {
+            return new Ended(upload, state, base, result, problem, digest, null, List.of(), null, read);
+        }
+
+        Ended withoutRows() {
+            return new Ended(
+                    upload,
+                    state,
+                    base,
+                    result == null ? null : result.withoutSamples(),
+                    problem == null ? null : problem.withoutTexts(),
+                    digest,
+                    null,
+                    List.of(),
+                    null,
+                    read);
+        }
+
+        public Ended moveReport(UnaryOperator<FileRef> move) {
+            List<Run> moved = report.stream().map(run -> run.map(move)).toList();
+            return new Ended(upload, state, base, result, problem, digest, schema, moved, relisting, read);
+        }
+
+        /** The result, or else the problem thrown. */
+        public UploadResult orThrow() {
+            if (result == null) {
+                throw new AlmanacException(requireNonNull(problem));
+            }
+            return result;
+        }
+    }
+
+    /** Upkeep was done, or was no longer needed. */
+    @JsonTypeName("Done")
+    record Done() implements Outcome {}
+
+    /** An upload's builder has left too many edits to rebase while others wait. Nothing was done. */
+    @JsonTypeName("Behind")
+    record Behind() implements Outcome {}
+
+    /** A record that the write relied on has changed, so it will never be applied. */
+    @JsonTypeName("Fenced")
+    record Fenced() implements Outcome {}
+}

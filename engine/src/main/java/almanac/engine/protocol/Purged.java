@@ -1,0 +1,137 @@
+package almanac.engine.protocol;
+
+import almanac.engine.history.ClearedKeys;
+import almanac.engine.history.ObjectWriter;
+import almanac.engine.history.RunWriter;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.format.cells.Key;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.RunBuffer;
+import almanac.format.keyed.Slice;
+import almanac.format.rule.Notes;
+import almanac.format.snapshot.Snapshot;
+import almanac.format.snapshot.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's edits and outcomes, written anew so that they name nothing from before its purge. Like a rebase it goes in rounds,
+ * each of which takes what was committed during the last, and the committer does the final one.
+ *
+ * @param first the version that the first round read, whose deleted rows the purge erases
+ * @param through the version that it covers
+ * @param newestDropped the newest of the cleared entries that it lacks, or 0
+ * @param seen the runs that the table had then, of edits and of outcomes
+ */
+public record Purged(
+        long first, long through, long newestDropped, List<Run> seen, List<Run> edits, List<Run> outcomes) {
+    public static final Purged NOTHING = new Purged(0, 0, 0, List.of(), List.of(), List.of());
+
+    /** What the next round would read. */
+    public long bytesBehind(Snapshot snapshot) {
+        return Run.bytes(unseen(snapshot.edits())) + Run.bytes(unseen(snapshot.outcomes()));
+    }
+
+    /** False once a merge has dropped a clear that no round has seen, which would leave the edits that it ended in force. */
+    public boolean canAdvanceTo(Snapshot snapshot) {
+        return snapshot.purgedThrough() <= through;
+    }
+
+    /** What the rounds after an earlier state have added. */
+    public List<Run> editsSince(Purged earlier) {
+        return edits.subList(earlier.edits.size(), edits.size());
+    }
+
+    /** Without {@code objects}, all new files stay inline. */
+    public Purged advance(Node node, Table table, @Nullable Supplier<ObjectWriter> objects) {
+        Snapshot snapshot = table.snapshot();
+        List<Run> unseenEdits = unseen(snapshot.edits());
+        AtomicLong dropped = new AtomicLong(newestDropped);
+        Run moreEdits = rewrite(node, table, unseenEdits, objects, slice -> {
+            Set<Key> needless = through > 0 ? Set.of() : needlessClears(node, table, unseenEdits, slice);
+            return (at, out) -> {
+                if (needless.contains(at.key())) {
+                    dropped.accumulateAndGet(at.version(), Math::max);
+                } else if (at.version() > through) {
+                    out.add(at.key(), at.value());
+                }
+            };
+        });
+        Run moreOutcomes = rewrite(
+                node,
+                table,
+                unseen(snapshot.outcomes()),
+                objects,
+                _ -> (at, out) -> out.add(at.key(), Remembered.withoutRows(at.value(), at.version())));
+        List<Run> all = new ArrayList<>(snapshot.edits());
+        all.addAll(snapshot.outcomes());
+        return new Purged(
+                through == 0 ? table.version() : first,
+                table.version(),
+                dropped.get(),
+                all,
+                with(edits, moreEdits),
+                with(outcomes, moreOutcomes));
+    }
+
+    /**
+     * In the oldest run, an entry that holds nothing hides nothing, and would only keep its key. It stays for a note that
+     * outlasts edits, if the last file has the key anyway.
+     */
+    private static Set<Key> needlessClears(Node node, Table table, List<Run> edits, Slice slice) {
+        return ClearedKeys.needless(
+                node,
+                table,
+                Run.layers(edits),
+                slice,
+                table.version(),
+                (noted, cellCount) ->
+                        Notes.haveLastingValue(noted, cellCount) && !Notes.areOfErasedRow(noted, cellCount));
+    }
+
+    /** From the first that is new or was merged, so that what it holds is hidden by all that hid it before. */
+    private List<Run> unseen(List<Run> runs) {
+        return runs.stream().dropWhile(seen::contains).toList();
+    }
+
+    private static List<Run> with(List<Run> runs, Run more) {
+        List<Run> all = new ArrayList<>(runs);
+        if (!more.isEmpty()) {
+            all.add(more);
+        }
+        return all;
+    }
+
+    private static Run rewrite(
+            Node node,
+            Table table,
+            List<Run> runs,
+            @Nullable Supplier<ObjectWriter> objects,
+            Function<Slice, BiConsumer<MergeCursor, RunBuffer>> copier) {
+        List<Layer> layers = Run.layers(runs);
+        int bits = Slice.bitsFor(layers, node.sizes().sliceBytes());
+        RunWriter output = new RunWriter(node, objects, table.hash(), bits);
+        for (Slice slice : Slice.ALL.split(bits)) {
+            BiConsumer<MergeCursor, RunBuffer> copy = copier.apply(slice);
+            MergeCursor cursor =
+                    node.layers().open(layers, table.hash(), slice, objects == null ? Lane.PROMPT : Lane.BULK);
+            output.add(slice.index(), node.compute(() -> {
+                RunBuffer records = new RunBuffer();
+                while (cursor.next()) {
+                    copy.accept(cursor, records);
+                }
+                return records;
+            }));
+        }
+        return output.finish();
+    }
+}

@@ -1,0 +1,98 @@
+package almanac.engine.protocol;
+
+import almanac.engine.core.EditPolicy;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Problem;
+import almanac.format.cells.Rename;
+import almanac.format.cells.Schema;
+import almanac.format.rule.Terms.OnClash;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of an upload that guard it, and say how it meets the table's edits. A null means the default, and is left
+ * out of a request's fingerprint.
+ *
+ * @param renames each as {@code old:new}
+ * @param mode null for a replace
+ * @param deleteColumn marks the rows that a merge takes out
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record RuleOptions(
+        @Nullable OnClash onClash,
+        @Nullable Boolean allowShrink,
+        @Nullable Long expectRows,
+        @Nullable List<String> renames,
+        @Nullable Mode mode,
+        @Nullable String deleteColumn) {
+    public static final RuleOptions UNSTATED = new RuleOptions(null, null, null, null, null, null);
+
+    public enum Mode {
+        /** The file has only the rows that changed. */
+        MERGE,
+        /** What differs from the base is committed as edits. */
+        EDITS
+    }
+
+    public RuleOptions {
+        if (deleteColumn != null && mode != Mode.MERGE) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "delete_column is only for a merge. Leave it out, or merge the file.");
+        }
+        if (renames != null && mode != null) {
+            throw ErrorCode.INVALID_REQUEST.because("Only a replace can rename columns. Leave rename out.");
+        }
+    }
+
+    /** The field of a refusal that says that the renames don't fit the table's columns. */
+    static final String RENAME = "rename";
+
+    EditPolicy policy() {
+        return new EditPolicy(onClash, null, allowShrink);
+    }
+
+    /** Throws unless each names a column of the table, and all the names differ afterwards. */
+    List<Rename> renamesIn(@Nullable Schema schema) {
+        if (renames == null) {
+            return List.of();
+        }
+        if (schema == null) {
+            throw ErrorCode.UNKNOWN_COLUMN
+                    .because("There is no table yet, and so no column to rename. Leave rename out.")
+                    .with(RENAME, renames);
+        }
+        List<Rename> found = renames.stream().map(given -> parse(given, schema)).toList();
+        List<String> names = schema.renamed(found).columns();
+        if (found.stream().map(Rename::from).distinct().count() < found.size()
+                || names.stream().map(Schema::fold).distinct().count() < names.size()) {
+            throw ErrorCode.INVALID_REQUEST
+                    .because(
+                            "With rename=" + Problem.quote(renames)
+                                    + ", a column would have two names, or two columns one. Rename each once, to a name of its own.")
+                    .with(RENAME, renames);
+        }
+        return found;
+    }
+
+    /** A name may hold colons itself, so the table's columns tell which one parts the two. */
+    private static Rename parse(String given, Schema schema) {
+        List<Rename> readings = new ArrayList<>();
+        for (int colon = given.indexOf(':'); colon >= 0; colon = given.indexOf(':', colon + 1)) {
+            int column = Schema.indexOf(schema.columns(), given.substring(0, colon));
+            String to = given.substring(colon + 1).strip();
+            if (column >= 0 && !to.isEmpty()) {
+                readings.add(new Rename(schema.columns().get(column), to));
+            }
+        }
+        if (readings.size() != 1) {
+            throw ErrorCode.UNKNOWN_COLUMN
+                    .because("rename=" + Problem.quote(given)
+                            + " must be old:new, where old is exactly one of the table's columns, "
+                            + Problem.quote(schema.columns()) + ".")
+                    .with(RENAME, List.of(given));
+        }
+        return readings.getFirst();
+    }
+}

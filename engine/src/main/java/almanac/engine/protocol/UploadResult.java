@@ -1,0 +1,75 @@
+package almanac.engine.protocol;
+
+import almanac.engine.rebase.Preview;
+import almanac.engine.rebase.Rebased;
+import almanac.engine.rebase.Replacement;
+import almanac.format.cells.Schema;
+import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reply to an upload or a restore.
+ *
+ * @param rows the file's distinct keys
+ * @param previousRows those of the previous file
+ * @param schema null only in a result that 0.1.0 saved
+ * @param changes against the previous file, if the upload was a merge or was stored as a difference
+ * @param preview only for a dry run, whose {@code version} is the one that it was compared with
+ * @param mode null for a replace or a restore
+ */
+public record UploadResult(
+        long upload,
+        long version,
+        long base,
+        boolean created,
+        long rows,
+        long previousRows,
+        @Nullable Schema schema,
+        Rebased.Counts edits,
+        @Nullable FileChanges changes,
+        @Nullable Preview preview,
+        RuleOptions.@Nullable Mode mode) {
+    public static UploadResult of(
+            Upload upload,
+            long version,
+            Table before,
+            Replacement replacement,
+            Rebased rebased,
+            @Nullable Preview preview) {
+        return new UploadResult(
+                upload.id(),
+                version,
+                upload.base(),
+                !before.exists(),
+                replacement.file().rows(),
+                before.base().file().rows(),
+                replacement.schema(),
+                rebased.counts(),
+                replacement.knownChanges(),
+                preview,
+                upload.options().ruleOptions().mode());
+    }
+
+    public UploadResult withoutSamples() {
+        Preview counts =
+                preview == null ? null : new Preview(preview.added(), preview.changed(), preview.removed(), List.of());
+        return new UploadResult(
+                upload, version, base, created, rows, previousRows, schema, edits, changes, counts, mode);
+    }
+
+    public Outcome.Ended end(Upload.State state, Rebased rebased, @Nullable String digest) {
+        return new Outcome.Ended(
+                upload,
+                state,
+                base,
+                this,
+                null,
+                digest,
+                schema,
+                rebased.report().runs(),
+                rebased.report().rest(rebased.terms()),
+                null);
+    }
+}

@@ -1,0 +1,38 @@
+package almanac.engine.protocol;
+
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Weighed;
+import almanac.engine.core.TableName;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+
+/** Asks a committer for an operation. {@code revision} is what the sender's mirror had when it first asked. */
+@JsonTypeName("write")
+public record Write(TableName table, long revision, Operation operation) implements Call<Outcome>, Weighed {
+    private static final int WRITE_BYTES = 1000;
+    private static final int CELL_BYTES = 100;
+
+    /** About the memory that edits hold. */
+    public static long bytesOf(List<Edit> edits) {
+        long bytes = 0;
+        for (Edit edit : edits) {
+            bytes += CELL_BYTES + edit.key().length();
+            for (String value : edit.row().values()) {
+                bytes += CELL_BYTES + value.length();
+            }
+        }
+        return bytes;
+    }
+
+    @Override
+    public long bytes() {
+        return WRITE_BYTES
+                + operation.fileBytes()
+                + (operation instanceof Operation.EditRows rows ? bytesOf(rows.edits()) : 0);
+    }
+
+    @Override
+    public Class<Outcome> replyType() {
+        return Outcome.class;
+    }
+}

@@ -1,0 +1,139 @@
+package almanac.engine.protocol;
+
+import almanac.engine.admit.Charge;
+import almanac.engine.cluster.HeavyCalls;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limits;
+import almanac.engine.core.Problem;
+import almanac.engine.core.Request;
+import almanac.engine.core.Role;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.task.Inbox;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes writes to their table's committer, and to the next one if that fails. Every write is safe to repeat. */
+public final class Writes {
+    private static final long DEADLINE_MILLIS = 10_000;
+
+    /** An outcome, and the node that decided it. */
+    public record Decided(String committer, Outcome outcome) {
+        /** The version at which the write was committed, or else its refusal thrown. */
+        public long version() {
+            return switch (outcome) {
+                case Outcome.Committed(long version) -> version;
+                case Outcome.Refused(Problem problem) -> throw new AlmanacException(problem);
+                default -> throw Request.keyReused();
+            };
+        }
+    }
+
+    private final Node node;
+    private final Inbox inbox;
+
+    public Writes(Node node) {
+        this.node = node;
+        this.inbox = new Inbox(node.scheduler());
+    }
+
+    /** An exception leaves the outcome open. */
+    public Outcome send(TableName table, Operation operation) {
+        return send(table, operation, null);
+    }
+
+    /** {@code held} is the sender's charge for the operation's memory. A committer on this node charges in its place. */
+    public Outcome send(TableName table, Operation operation, @Nullable Charge held) {
+        return decide(table, operation, held).outcome();
+    }
+
+    /** See {@link Decided#version}. */
+    public long commit(TableName table, Operation operation) {
+        return decide(table, operation, null).version();
+    }
+
+    /** As {@link #send}, for any thread. Unless it is heavy or its first try fails, the write takes no task of its own. */
+    public CompletableFuture<Decided> submit(TableName table, Operation.EditRows edits, Charge held) {
+        if (!node.catalog().hasSynced()) {
+            return node.scheduler().spawn(() -> decide(table, edits, held));
+        }
+        Write write = new Write(table, node.catalog().revision(), edits);
+        long deadline = node.nowMillis() + DEADLINE_MILLIS;
+        String committer = node.members().ranked(Role.COMMIT, table.toString()).getFirst();
+        if (isHeavy(write)
+                || held.bytes() > Limits.LIGHT_BYTES
+                || !node.members().isLive(committer)) {
+            return node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>(), held));
+        }
+        return inbox.submit(() -> node.members().callLive(committer, write, DEADLINE_MILLIS))
+                .thenApply(outcome -> new Decided(committer, outcome))
+                .exceptionallyCompose(failure -> mayPassOn(AlmanacException.unwrap(failure), deadline)
+                        ? node.scheduler().spawn(() -> decide(write, deadline, new HashSet<>(Set.of(committer)), held))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private Decided decide(TableName table, Operation operation, @Nullable Charge held) {
+        if (!node.catalog().hasSynced()) {
+            node.catalog().sync();
+        }
+        Write write = new Write(table, node.catalog().revision(), operation);
+        return decide(write, node.nowMillis() + DEADLINE_MILLIS, new HashSet<>(), held);
+    }
+
+    private Decided decide(Write write, long deadline, Set<String> failed, @Nullable Charge held) {
+        boolean heavy = isHeavy(write);
+        while (true) {
+            String committer = choose(write.table(), failed);
+            Supplier<@Nullable Outcome> call = () -> heavy
+                    ? HeavyCalls.callOrPassOn(node.members(), committer, write, DEADLINE_MILLIS)
+                    : callOrPassOn(committer, write, deadline);
+            Outcome outcome = held != null && committer.equals(node.id()) ? held.handOver(call) : call.get();
+            if (outcome != null) {
+                return new Decided(committer, outcome);
+            }
+            if (heavy && node.nowMillis() > deadline) {
+                throw ErrorCode.UNAVAILABLE.because(
+                        "No committer confirmed the write in time. Retry it with the same Idempotency-Key.");
+            }
+            failed.add(committer);
+        }
+    }
+
+    private @Nullable Outcome callOrPassOn(String committer, Write write, long deadline) {
+        try {
+            return node.members().call(committer, write, DEADLINE_MILLIS);
+        } catch (AlmanacException e) {
+            if (!mayPassOn(e, deadline)) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    private boolean mayPassOn(Throwable failure, long deadline) {
+        return failure instanceof AlmanacException e
+                && e.code() == ErrorCode.UNAVAILABLE
+                && node.nowMillis() <= deadline;
+    }
+
+    private static boolean isHeavy(Write write) {
+        return write.operation() instanceof Operation.EditRows && write.bytes() > Limits.LIGHT_BYTES;
+    }
+
+    private String choose(TableName table, Set<String> failed) {
+        List<String> ranked = node.members().ranked(Role.COMMIT, table.toString());
+        for (String committer : ranked) {
+            if (!failed.contains(committer)) {
+                return committer;
+            }
+        }
+        failed.clear();
+        node.scheduler().sleep(100);
+        return ranked.getFirst();
+    }
+}

@@ -1,0 +1,104 @@
+package almanac.engine.rebase;
+
+import almanac.format.cells.Rows;
+import almanac.format.keyed.KeyBatch;
+import almanac.format.keyed.ValueAt;
+import almanac.format.keyed.Values;
+import almanac.format.rule.RebaseRule;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of one slice, and what else there is under each of their keys. It shows one key after another, and is
+ * given the rows of the row files a few megabytes at a time. One thread at a time.
+ */
+final class Batch {
+    /**
+     * @param earlier the entries that an earlier round met
+     * @param restored those of the version that a restore brings back
+     * @param restoredNotes that version's notes
+     * @param old the previous file's rows, as far as they are in keyed files
+     * @param fresh the same of the uploaded file
+     */
+    record Found(
+            Values entries,
+            Values earlier,
+            Values notes,
+            Values restored,
+            Values restoredNotes,
+            Values old,
+            Values fresh) {}
+
+    final KeyBatch keys;
+    final ValueAt entry = new ValueAt();
+    final ValueAt earlier = new ValueAt();
+    final ValueAt notes = new ValueAt();
+    final ValueAt restored = new ValueAt();
+    final ValueAt restoredNotes = new ValueAt();
+    final ValueAt old = new ValueAt();
+    final ValueAt fresh = new ValueAt();
+
+    private final Found found;
+    /** Then a key that the upload's own files lack has the previous file's row. */
+    private final boolean isDifference;
+
+    private @Nullable Rows oldRows;
+    private @Nullable Rows freshRows;
+    private int from;
+    private int to;
+    private int index = -1;
+
+    Batch(KeyBatch keys, Found found, boolean isDifference) {
+        this.keys = keys;
+        this.found = found;
+        this.isDifference = isDifference;
+    }
+
+    /** Makes the next keys ready. A file without row files has no rows here. */
+    void extend(int count, @Nullable Rows ofOld, @Nullable Rows ofFresh) {
+        from = to;
+        to += count;
+        oldRows = ofOld;
+        freshRows = ofFresh;
+    }
+
+    /** How many keys have been made ready. */
+    int ready() {
+        return to;
+    }
+
+    int index() {
+        return index;
+    }
+
+    boolean next() {
+        if (index + 1 == to) {
+            return false;
+        }
+        index++;
+        found.entries().show(index, entry);
+        found.earlier().show(index, earlier);
+        found.notes().show(index, notes);
+        found.restored().show(index, restored);
+        found.restoredNotes().show(index, restoredNotes);
+        show(found.old(), oldRows, old);
+        show(found.fresh(), freshRows, fresh);
+        if (isDifference && !fresh.exists()) {
+            fresh.moveTo(old);
+        }
+        return true;
+    }
+
+    /** Has the rule meet the current key's entry. */
+    RebaseRule meet(RebaseRule rule) {
+        rule.meet(entry, notes, old, fresh, restored, restoredNotes);
+        return rule;
+    }
+
+    private void show(Values keyed, @Nullable Rows rows, ValueAt row) {
+        if (rows == null || keyed.has(index)) {
+            keyed.show(index, row);
+        } else {
+            row.moveTo(rows, index - from);
+        }
+    }
+}

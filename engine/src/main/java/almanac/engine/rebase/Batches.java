@@ -1,0 +1,189 @@
+package almanac.engine.rebase;
+
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.storage.FileRows;
+import almanac.engine.storage.Nearby;
+import almanac.engine.storage.RowSetHost;
+import almanac.engine.storage.SliceReader;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.keyed.KeyBatch;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
+import almanac.format.keyed.ValueAt;
+import almanac.format.keyed.Values;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+
+/** Gathers what the rule needs to know of a table's edited keys, a {@link Batch} at a time. Tasks only. */
+final class Batches {
+    /** Twice what slices are planned for. */
+    private static final long SLICE_READ_BYTES = 16 << 20;
+
+    private final Node node;
+    private final TableName name;
+    private final Table table;
+    private final Replacement replacement;
+    private final Nearby nearby;
+    private final Lane lane;
+    private final SliceReader reader;
+
+    /** For how many keys the row files are asked at once. It follows what fits in a reply. */
+    private int keysAtOnce;
+
+    Batches(Node node, TableName name, Table table, Replacement replacement, Nearby nearby, Lane lane) {
+        this.node = node;
+        this.name = name;
+        this.table = table;
+        this.replacement = replacement;
+        this.nearby = nearby;
+        this.lane = lane;
+        this.reader = node.slices(table.hash(), nearby, lane);
+        this.keysAtOnce = Math.min(keysPerReply(table.base().file()), keysPerReply(replacement.file()));
+    }
+
+    /**
+     * A meter that throws {@link TooWideException} once a slice has read too much of keyed files. Slices are sized by the
+     * average row, which says nothing of the edited ones.
+     */
+    static IntConsumer limitOfSlice() {
+        AtomicLong read = new AtomicLong();
+        return bytes -> {
+            if (read.addAndGet(bytes) > SLICE_READ_BYTES) {
+                throw new TooWideException();
+            }
+        };
+    }
+
+    /** Of the entries after a version. {@code seen} are the runs that earlier rounds have read. */
+    Batch ofEdits(List<Layer> edits, long after, List<Run> seen, Slice slice, IntConsumer meter) {
+        SliceReader.Walked entries = reader.walk(edits, slice, at -> at.version() > after);
+        return batch(slice, entries, seen, find(replacement.file().layers(), slice, entries.keys(), meter), meter);
+    }
+
+    /**
+     * The same, for only those keys that have a changed or a removed row in {@code named}. One of the two stacks is walked,
+     * and the slice lies within one file of each of its layers.
+     */
+    Batch ofNamed(
+            List<Layer> edits,
+            List<Layer> named,
+            boolean walksEdits,
+            long after,
+            List<Run> seen,
+            Slice slice,
+            IntConsumer meter) {
+        SliceReader.Walked walked = walksEdits
+                ? reader.walk(edits, slice, at -> at.version() > after)
+                : reader.walk(named, slice, _ -> true);
+        Values others = reader.find(walksEdits ? named : edits, slice, walked.keys(), meter);
+        Values entries = new Values();
+        Values rows = new Values();
+        KeyBatch shared = node.compute(() -> {
+            KeyBatch keys = new KeyBatch(0);
+            ValueAt value = new ValueAt();
+            for (int index = 0; index < walked.keys().count(); index++) {
+                if (others.has(index)) {
+                    walked.values().show(index, value);
+                    (walksEdits ? entries : rows).set(keys.count(), value);
+                    others.show(index, value);
+                    (walksEdits ? rows : entries).set(keys.count(), value);
+                    keys.add(walked.keys(), index);
+                }
+            }
+            return keys;
+        });
+        return batch(
+                slice, new SliceReader.Walked(shared, entries), seen, CompletableFuture.completedFuture(rows), meter);
+    }
+
+    /** Hands a batch to the work on another thread, again and again with more rows, until that returns false. */
+    void feed(Batch batch, Predicate<Batch> work) {
+        FileRows.Source old = FileRows.Source.of(name, table);
+        FileRows.Source fresh = new FileRows.Source(name, old.seed(), replacement.file());
+        boolean wantsMore = true;
+        while (wantsMore && batch.ready() < batch.keys.count()) {
+            int asked = Math.min(keysAtOnce, batch.keys.count() - batch.ready());
+            Keys keys = batch.keys.keys(batch.ready(), batch.ready() + asked);
+            CompletableFuture<Optional<Rows>> reading = node.scheduler().spawn(() -> rows(old, keys));
+            Optional<Rows> freshRows;
+            try {
+                freshRows = rows(fresh, keys);
+            } finally {
+                awaitEnd(reading);
+            }
+            Optional<Rows> oldRows = node.await(reading);
+            int count = Math.min(
+                    oldRows.map(Rows::count).orElse(asked),
+                    freshRows.map(Rows::count).orElse(asked));
+            keysAtOnce = count < asked ? count : Math.max(keysAtOnce, count + count / 8);
+            batch.extend(count, oldRows.orElse(null), freshRows.orElse(null));
+            wantsMore = node.compute(() -> work.test(batch));
+        }
+    }
+
+    private Batch batch(
+            Slice slice,
+            SliceReader.Walked entries,
+            List<Run> seen,
+            CompletableFuture<Values> fresh,
+            IntConsumer meter) {
+        KeyBatch keys = entries.keys();
+        var earlier = find(Run.layers(seen), slice, keys, meter);
+        var notes = find(Run.layers(table.base().notes()), slice, keys, meter);
+        var restored = find(Run.layers(replacement.carried()), slice, keys, meter);
+        var restoredNotes = find(Run.layers(replacement.notes()), slice, keys, meter);
+        var old = find(table.base().file().layers(), slice, keys, meter);
+        awaitEnd(CompletableFuture.allOf(earlier, notes, restored, restoredNotes, old, fresh));
+        Batch.Found found = new Batch.Found(
+                entries.values(),
+                node.await(earlier),
+                node.await(notes),
+                node.await(restored),
+                node.await(restoredNotes),
+                node.await(old),
+                node.await(fresh));
+        return new Batch(keys, found, replacement.changes() != null);
+    }
+
+    private CompletableFuture<Values> find(List<Layer> stack, Slice slice, KeyBatch keys, IntConsumer meter) {
+        return stack.isEmpty() || keys.count() == 0
+                ? CompletableFuture.completedFuture(new Values())
+                : node.scheduler().spawn(() -> reader.find(stack, slice, keys, meter));
+    }
+
+    /** After a failure the files nearby are closed, so nothing may still be reading them. */
+    private void awaitEnd(CompletableFuture<?> work) {
+        node.await(work.handle((_, _) -> true));
+    }
+
+    private Optional<Rows> rows(FileRows.Source source, Keys keys) {
+        RowSet set = source.file().rowSet();
+        if (set.isEmpty()) {
+            return Optional.empty();
+        }
+        IndexedRows near = nearby.rowsOf(set);
+        return Optional.of(
+                near != null
+                        ? node.compute(() -> RowSetHost.find(near, source.seed(), keys))
+                        : node.fileRows().findFirst(source, keys, lane));
+    }
+
+    private static int keysPerReply(FileLayer file) {
+        RowSet set = file.rowSet();
+        return set.isEmpty()
+                ? Integer.MAX_VALUE
+                : (int) Math.max(1, RowSetHost.REPLY_BYTES * 3L / 4 / (1 + set.recordBytes() / set.rows()));
+    }
+}

@@ -1,0 +1,228 @@
+package almanac.engine.rebase;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.node.Node;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.task.Tasks;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.cells.Cells;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.MergeCursor;
+import almanac.format.keyed.OpenLayer;
+import almanac.format.keyed.RecordBatch;
+import almanac.format.keyed.Run;
+import almanac.format.keyed.Slice;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.Table;
+import almanac.format.view.Overlay;
+import almanac.format.view.TableView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a dry run's {@link Preview}, by looking keys up in the table as it is and as it would be. Where both have the same
+ * row files, only the keys of their keyed files can differ.
+ */
+public final class Comparison {
+    private static final int AT_ONCE = 8;
+    private static final int SAMPLES_OF_EACH = 10;
+    private static final int MAX_SAMPLE_BYTES = 4096;
+    private static final int KEYS_AT_ONCE = 2048;
+    private static final int LOOKUP_BYTES = 4 << 20;
+
+    /** Hears of every row in which an export that came back differs, on any thread. */
+    public interface Listener {
+        /** Each row is stored cells, in the columns of its own side. */
+        void differs(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh);
+    }
+
+    private final @Nullable Listener listener;
+    private final @Nullable GuardedRows guarded;
+    private final TableView before;
+    private final TableView after;
+    private final List<OpenLayer> keyed;
+    private final boolean sameColumns;
+
+    private Comparison(TableView before, TableView after, @Nullable Listener listener) {
+        this.listener = listener;
+        this.guarded = listener == null ? null : new GuardedRows(before, after);
+        this.before = before;
+        this.after = after;
+        this.sameColumns = before.schema().equals(after.schema());
+        this.keyed =
+                Stream.concat(before.layers().stream(), after.layers().stream()).toList();
+    }
+
+    /** Compares a table with the replacement, and the edits that would lie over that. */
+    public static Preview of(
+            Node node,
+            LocalTables local,
+            Table table,
+            Replacement replacement,
+            List<Run> edits,
+            @Nullable Listener listener) {
+        Schema own = table.exists() ? table.schema().renamed(replacement.renames()) : replacement.schema();
+        RowSet oldRows = table.base().file().rowSet();
+        RowSet newRows = replacement.fileOver(table).rowSet();
+        List<Layer> newLayers = Table.layers(edits, replacement.fileOver(table));
+        try (LocalTables.Local before = local.open(own, table.hash(), table.layers(), oldRows);
+                LocalTables.Local after = local.open(replacement.schema(), table.hash(), newLayers, newRows)) {
+            Comparison comparison = new Comparison(before.view(), after.view(), listener);
+            List<Supplier<Tally>> steps = new ArrayList<>();
+            List<Layer> layers =
+                    Stream.concat(table.layers().stream(), newLayers.stream()).toList();
+            for (Slice slice :
+                    Slice.ALL.split(Slice.bitsFor(layers, node.sizes().sliceBytes()))) {
+                steps.add(() -> comparison.ofKeyed(slice));
+            }
+            for (int file = 0;
+                    !oldRows.equals(newRows)
+                            && file
+                                    < Math.max(
+                                            oldRows.files().size(),
+                                            newRows.files().size());
+                    file++) {
+                int number = file;
+                steps.add(() -> comparison.ofRowFiles(number));
+            }
+            Tally total = comparison.new Tally();
+            try {
+                Tasks.forEach(
+                        node.scheduler(), steps.size(), AT_ONCE, step -> total.add(node.compute(steps.get(step))));
+            } catch (CorruptFileException e) {
+                before.damaged();
+                throw after.damaged();
+            }
+            return new Preview(
+                    total.counts[0],
+                    total.counts[1],
+                    total.counts[2],
+                    total.samples.stream().flatMap(List::stream).toList());
+        }
+    }
+
+    private Tally ofKeyed(Slice slice) {
+        Tally tally = new Tally();
+        List<byte[]> keys = new ArrayList<>();
+        for (MergeCursor at = MergeCursor.of(keyed, before.hash(), slice); at.next(); ) {
+            keys.add(at.key().bytes());
+        }
+        tally.compare(keys, true);
+        return tally;
+    }
+
+    /** A key of both row sets counts once, as one of the new. */
+    private Tally ofRowFiles(int number) {
+        Tally tally = new Tally();
+        for (TableView side : List.of(after, before)) {
+            IndexedRows rows = side.rows();
+            if (rows != null && number < rows.set().files().size()) {
+                rows.file(number).forEachBatch(records -> {
+                    RecordBatch batch = RecordBatch.of(records, side.hash());
+                    boolean[] isKeyed = Overlay.areIn(keyed, batch);
+                    tally.compare(
+                            IntStream.range(0, batch.count())
+                                    .filter(index -> !isKeyed[index])
+                                    .mapToObj(batch::key)
+                                    .toList(),
+                            side.equals(after));
+                });
+            }
+        }
+        return tally;
+    }
+
+    /** Counts and samples, in the order added, changed, removed. */
+    private final class Tally {
+        final long[] counts = new long[3];
+        final List<List<Preview.Sample>> samples = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+
+        void compare(List<byte[]> keys, boolean countsKeptKeys) {
+            for (int from = 0; from < keys.size(); ) {
+                List<byte[]> some = keys.subList(from, Math.min(keys.size(), from + KEYS_AT_ONCE));
+                Keys asked = Keys.of(some.size(), some::get);
+                Rows fresh = after.lookupFirst(asked, LOOKUP_BYTES);
+                Rows old = before.lookupFirst(asked.first(fresh.count()), LOOKUP_BYTES);
+                for (int index = 0; index < old.count(); index++) {
+                    if (countsKeptKeys || !fresh.found(index)) {
+                        compare(some.get(index), old.stored(index), fresh.stored(index));
+                    }
+                }
+                from += old.count();
+            }
+        }
+
+        void add(Tally other) {
+            for (int kind = 0; kind < counts.length; kind++) {
+                counts[kind] += other.counts[kind];
+                List<Preview.Sample> own = samples.get(kind);
+                own.addAll(other.samples.get(kind).stream()
+                        .limit(SAMPLES_OF_EACH - own.size())
+                        .toList());
+            }
+        }
+
+        private void compare(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+            if (areAlike(old, fresh)) {
+                return;
+            }
+            if (guarded != null && old != null) {
+                byte[] meant = guarded.meant(key, old, fresh);
+                if (!areAlike(old, meant)) {
+                    note(key, old, meant);
+                }
+            } else if (guarded == null || !guarded.standsForAnother(key)) {
+                note(key, old, fresh);
+            }
+        }
+
+        private void note(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+            int kind = old == null ? 0 : fresh == null ? 2 : 1;
+            counts[kind]++;
+            int bytes = (old == null ? 0 : old.length) + (fresh == null ? 0 : fresh.length);
+            if (samples.get(kind).size() < SAMPLES_OF_EACH && bytes <= MAX_SAMPLE_BYTES) {
+                samples.get(kind).add(sample(key, old, fresh));
+            }
+            if (listener != null) {
+                listener.differs(key, old, fresh);
+            }
+        }
+    }
+
+    private Preview.Sample sample(byte[] key, byte @Nullable [] old, byte @Nullable [] fresh) {
+        String text = new String(key, UTF_8);
+        return new Preview.Sample(text, named(before, text, old), named(after, text, fresh));
+    }
+
+    /** A table that was made while the file arrived may have the same columns in another order. */
+    private boolean areAlike(byte @Nullable [] old, byte @Nullable [] fresh) {
+        if (old == null || fresh == null) {
+            return old == null && fresh == null;
+        }
+        Schema from = before.schema();
+        Schema to = after.schema();
+        if (sameColumns || !from.hasShapeOf(to)) {
+            return sameColumns && Arrays.equals(old, fresh);
+        }
+        List<String> cells = Cells.decode(old);
+        return to.cellNames().stream()
+                .map(name -> cells.get(Schema.indexOf(from.cellNames(), name)))
+                .toList()
+                .equals(Cells.decode(fresh));
+    }
+
+    private static @Nullable Map<String, String> named(TableView view, String key, byte @Nullable [] cells) {
+        return cells == null ? null : view.schema().named(key, Cells.decode(cells));
+    }
+}

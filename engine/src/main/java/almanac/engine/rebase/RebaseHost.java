@@ -1,0 +1,124 @@
+package almanac.engine.rebase;
+
+import almanac.engine.admit.Budget;
+import almanac.engine.admit.Charge;
+import almanac.engine.cluster.Call;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.port.ObjectStore;
+import almanac.engine.storage.LocalTables;
+import almanac.engine.storage.Nearby;
+import almanac.engine.task.Permits;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.keyed.Run;
+import almanac.format.rows.RowSet;
+import almanac.format.snapshot.Base;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Snapshot;
+import almanac.format.snapshot.Table;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out partitions of a {@link Round} on a serving node. A table's holders have its edits and both files at hand, so
+ * only what changes travels. A builder that gets no answer does the work itself.
+ */
+public final class RebaseHost {
+    /** Partitions at once. Each keeps about one thread busy, beside the lookups. */
+    static final int AT_ONCE = 4;
+
+    private static final String SHARE = "(rebases)";
+
+    /** A {@link Round}, with its table in stored form, and one of its partitions. */
+    @JsonTypeName("meet-edits")
+    public record Meet(
+            TableName table,
+            byte[] snapshot,
+            byte[] base,
+            Replacement replacement,
+            Rebased soFar,
+            List<Run> runs,
+            @Nullable List<Run> named,
+            boolean corrects,
+            int leastBits,
+            int partition)
+            implements Call<Round.Met> {
+        static Meet of(TableName name, Round round, int partition) {
+            return new Meet(
+                    name,
+                    round.table().snapshot().encode().inlineBytes(),
+                    round.table().base().encode().inlineBytes(),
+                    round.replacement(),
+                    round.soFar(),
+                    round.runs(),
+                    round.named(),
+                    round.corrects(),
+                    round.leastBits(),
+                    partition);
+        }
+
+        @Override
+        public Class<Round.Met> replyType() {
+            return Round.Met.class;
+        }
+
+        private Round round() {
+            return new Round(
+                    new Table(Snapshot.decode(snapshot), Base.decode(base)),
+                    replacement,
+                    soFar,
+                    runs,
+                    named,
+                    corrects,
+                    leastBits);
+        }
+    }
+
+    private final Node node;
+    private final LocalTables local;
+    private final Budget budget;
+    private final Consumer<TableName> onDamage;
+    private final Permits turns;
+
+    public RebaseHost(Node node, LocalTables local, Budget budget, Consumer<TableName> onDamage) {
+        this.node = node;
+        this.local = local;
+        this.budget = budget;
+        this.onDamage = onDamage;
+        this.turns = new Permits(node.scheduler(), AT_ONCE);
+    }
+
+    public void start() {
+        node.calls().answer(Meet.class, meet -> turns.with(() -> answer(meet)));
+    }
+
+    private Round.Met answer(Meet meet) {
+        Round round = meet.round();
+        List<RowSet> sets = Stream.of(
+                        round.table().base().file(), round.replacement().file())
+                .map(FileLayer::rowSet)
+                .filter(set -> !set.isEmpty())
+                .toList();
+        int memoryBytes = node.sizes().runFileBytes();
+        try (Charge _ = budget.charge(SHARE, Math.min(memoryBytes, budget.bytes() / 4 / AT_ONCE));
+                Nearby nearby = local.borrow(round.files(), sets)) {
+            if (nearby.rows().size() < sets.size()) {
+                throw ErrorCode.UNAVAILABLE.because("No copy of " + meet.table() + " has those rows now.");
+            }
+            Batches batches =
+                    new Batches(node, meet.table(), round.table(), round.replacement(), nearby, ObjectStore.Lane.BULK);
+            return round.meet(node, batches, meet.partition(), round.partitionBytes(node.sizes()));
+        } catch (TooWideException _) {
+            throw ErrorCode.UNAVAILABLE.because("That part of a rebase is too large for a reply.");
+        } catch (CorruptFileException | CompletionException | InternalError unreadable) {
+            // A mapped page that can't be read is an Error, which comes back from another thread wrapped.
+            onDamage.accept(meet.table());
+            throw ErrorCode.UNAVAILABLE.because("A node's copy of " + meet.table() + " is damaged.");
+        }
+    }
+}

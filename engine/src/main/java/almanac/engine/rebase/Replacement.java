@@ -1,0 +1,74 @@
+package almanac.engine.rebase;
+
+import almanac.format.bytes.Address;
+import almanac.format.cells.Rename;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.FileSet;
+import almanac.format.keyed.Run;
+import almanac.format.rows.RowSet;
+import almanac.format.rule.Presumptions;
+import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.FileChanges;
+import almanac.format.snapshot.FileLayer;
+import almanac.format.snapshot.Table;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What takes a base's place: columns and a file. A restore also carries the edits, notes and presumptions that its version had.
+ *
+ * @param renames turn the table's columns into their namesakes in {@code schema}
+ * @param changes unless this is null, {@code file} has only a difference from the previous file
+ * @param merged null unless it is a merge
+ */
+public record Replacement(
+        Schema schema,
+        List<Rename> renames,
+        FileLayer file,
+        @Nullable FileChanges changes,
+        List<Run> carried,
+        List<Run> notes,
+        Presumptions presumed,
+        @Nullable Merged merged) {
+    public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
+        return new Replacement(schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null);
+    }
+
+    /** A file of so many rows, as its difference from the previous one. */
+    public static Replacement ofDifference(
+            Schema schema, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
+        List<Run> runs = run.isEmpty() ? List.of() : List.of(run);
+        FileLayer file = new FileLayer(FileSet.EMPTY, RowSet.EMPTY, runs, rows, endsWithLineBreak);
+        return new Replacement(schema, List.of(), file, changes, List.of(), List.of(), Presumptions.NONE, null);
+    }
+
+    /** For a file that has turned out to be the previous one. */
+    public Replacement unchanged() {
+        return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak())
+                .from(merged, file.erasedRows());
+    }
+
+    /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
+    public Replacement from(@Nullable Merged merge, long erasedRows) {
+        return new Replacement(
+                schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge);
+    }
+
+    /** Against the previous file, if the two were compared. */
+    public @Nullable FileChanges knownChanges() {
+        return merged != null ? merged.changes() : changes;
+    }
+
+    /** All of its file. The table's may be moved and merged during an upload, so a difference doesn't name that itself. */
+    public FileLayer fileOver(Table table) {
+        return changes == null ? file : file.over(table.base().file());
+    }
+
+    public long inlineBytes() {
+        return file.files().stream()
+                .filter(file -> file.address() instanceof Address.Inline)
+                .mapToLong(FileRef::length)
+                .sum();
+    }
+}

@@ -1,0 +1,29 @@
+package almanac.engine.tenant;
+
+import almanac.format.snapshot.Commit;
+import almanac.format.snapshot.Table;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** What a commit can add to a tenant's use. */
+public enum Growth {
+    TABLES,
+    BYTES,
+    /** Names that have never been tables, and have records only for the outcomes of their writes. */
+    NAMES;
+
+    /** Only amounts above 0. Edits and restores always go on, so they count as nothing. */
+    public static Map<Growth, Long> of(boolean hadPointer, Table before, Table after) {
+        Map<Growth, Long> amounts = new EnumMap<>(Growth.class);
+        if (!hadPointer && after.version() == 0) {
+            amounts.put(NAMES, 1L);
+        }
+        Commit.Kind kind = after.snapshot().commit().kind();
+        if (after.version() > before.version() && (kind == Commit.Kind.CREATE || kind == Commit.Kind.REPLACE)) {
+            amounts.put(TABLES, before.exists() ? 0L : 1L);
+            amounts.put(BYTES, after.base().file().bytes() - before.bytes());
+        }
+        amounts.values().removeIf(amount -> amount <= 0);
+        return amounts;
+    }
+}

@@ -1,0 +1,183 @@
+package almanac.engine.tenant;
+
+import almanac.engine.admit.Budget;
+import almanac.engine.catalog.Horizon;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Limit;
+import almanac.engine.core.TableName;
+import almanac.engine.node.Node;
+import almanac.engine.task.Tasks;
+import almanac.format.snapshot.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Holds each tenant to its storage and its number of tables. Use is read off the current snapshots, so there is no counter
+ * to drift. The checks here come early and don't see requests that run at once; {@link Allowances} has the last word. Tasks only.
+ */
+public final class Quotas {
+    private static final int READS_AT_ONCE = 16;
+    /** A tenant with more tables than this is not measured for each request. */
+    private static final int FEW_TABLES = 16;
+
+    private static final long REUSE_MILLIS_PER_TABLE = 10;
+    private static final long MAX_REUSE_MILLIS = 60_000;
+    /** Between counts, a node lets a tenant make this part of the tables that it has left. */
+    private static final int UNCOUNTED_PART = 100;
+    /** A tenant may have this many more {@link Growth#NAMES} than tables: one for each upload that it may have open. */
+    private static final int SPARE_NAMES = 1000;
+
+    private static final int MAX_NAMES = 10_000;
+
+    /** The bytes of a tenant's current tables by name, those of their edits' history, and the sum of both. */
+    public record Usage(Map<String, Long> tables, long historyBytes, long bytes) {}
+
+    /** @param generation of the tenant's record, which tells it from an earlier one of its name */
+    private record Measured(long generation, long atMillis, int tables, CompletableFuture<Usage> usage) {
+        boolean isOld(long nowMillis) {
+            return nowMillis - atMillis > Math.min(tables * REUSE_MILLIS_PER_TABLE, MAX_REUSE_MILLIS) && usage.isDone();
+        }
+    }
+
+    private record Uncounted(long limit, long tablesLeft) {}
+
+    private final Node node;
+    private final TenantLimits limits;
+    // Both hold only tenants with many tables.
+    private final Map<String, Measured> measured = new HashMap<>();
+    private final Map<String, Uncounted> uncounted = new HashMap<>();
+
+    public Quotas(Node node, TenantLimits limits) {
+        this.node = node;
+        this.limits = limits;
+    }
+
+    public Usage usage(String tenant) {
+        Measured last = measured.get(tenant);
+        long generation = Tenant.generation(node.catalog(), tenant);
+        if (last != null && last.generation() == generation && !last.isOld(node.nowMillis())) {
+            return node.await(last.usage());
+        }
+        measured.values().removeIf(each -> each.isOld(node.nowMillis()));
+        // With the dropped ones, whose history may last.
+        List<Versioned<Pointer>> tables = node.catalog().list(Pointer.FAMILY, tenant + "/");
+        if (tables.size() <= FEW_TABLES) {
+            return measure(tables);
+        }
+        CompletableFuture<Usage> usage = node.scheduler().spawn(() -> measure(tables));
+        measured.put(tenant, new Measured(generation, node.nowMillis(), tables.size(), usage));
+        return node.await(usage);
+    }
+
+    /** The bytes that an upload may give a table. What it replaces doesn't count, so a full tenant can still shrink. */
+    public long roomFor(TableName table) {
+        Usage usage = usage(table.tenant());
+        long others = usage.bytes() - usage.tables().getOrDefault(table.toString(), 0L);
+        long room = storageBytes(table) - others;
+        if (room <= 0) {
+            throw noRoom(table);
+        }
+        return room;
+    }
+
+    public long storageBytes(TableName table) {
+        return limits.of(table.tenant(), Limit.STORAGE_BYTES);
+    }
+
+    public AlmanacException noRoom(TableName table) {
+        return noRoom(table.tenant(), Growth.BYTES);
+    }
+
+    AlmanacException noRoom(String tenant, Growth kind) {
+        return switch (kind) {
+            case TABLES -> past(tenant, Limit.TABLES, "Drop a table");
+            case BYTES -> past(tenant, Limit.STORAGE_BYTES, "Drop or shrink a table, or purge its history");
+            case NAMES ->
+                Budget.tooMany("Tenant " + tenant + " has written to " + mostNames(tenant)
+                        + " names that did not become tables, which is the limit while idempotency keys last."
+                        + " Check the table's name, or create the table first.");
+        };
+    }
+
+    /** What is left of a quota as the mirror has it now, with nothing reused. Below 0 if the tenant is past it. */
+    long left(String tenant, Growth kind) {
+        Stream<Versioned<Pointer>> names = node.catalog().stream(Pointer.FAMILY, tenant + "/", "");
+        return switch (kind) {
+            case TABLES -> limits.of(tenant, Limit.TABLES) - tablesOf(tenant).count();
+            case BYTES ->
+                limits.of(tenant, Limit.STORAGE_BYTES) - measure(names.toList()).bytes();
+            case NAMES ->
+                mostNames(tenant)
+                        - names.filter(name -> name.get().version() == 0).count();
+        };
+    }
+
+    /** All that {@link #left} depends on beside the tenant's use. */
+    List<Long> limitsOf(String tenant) {
+        return List.of(limits.of(tenant, Limit.TABLES), limits.of(tenant, Limit.STORAGE_BYTES));
+    }
+
+    private long mostNames(String tenant) {
+        return SPARE_NAMES + Math.min(MAX_NAMES - SPARE_NAMES, limits.of(tenant, Limit.TABLES));
+    }
+
+    /** Throws if the table would be a new one, and one too many. */
+    public void admitTable(TableName table) {
+        if (node.hasTable(table)) {
+            return;
+        }
+        String tenant = table.tenant();
+        long limit = limits.of(tenant, Limit.TABLES);
+        Uncounted allowed = uncounted.remove(tenant);
+        if (allowed != null && allowed.limit() == limit && allowed.tablesLeft() > 0) {
+            uncounted.put(tenant, new Uncounted(limit, allowed.tablesLeft() - 1));
+            return;
+        }
+        long count = tablesOf(tenant).count();
+        if (limit - count < UNCOUNTED_PART) {
+            node.catalog().sync();
+            if (!node.hasTable(table) && tablesOf(tenant).count() >= limits.of(tenant, Limit.TABLES)) {
+                throw noRoom(tenant, Growth.TABLES);
+            }
+        } else if (count > FEW_TABLES) {
+            uncounted.put(tenant, new Uncounted(limit, (limit - count) / UNCOUNTED_PART));
+        }
+    }
+
+    private Stream<Versioned<Pointer>> tablesOf(String tenant) {
+        return node.catalog().stream(Pointer.FAMILY, tenant + "/", "")
+                .filter(pointer -> pointer.get().exists());
+    }
+
+    /** A table that can't be read counts as empty, so that it holds up no other. */
+    private Usage measure(List<Versioned<Pointer>> tables) {
+        Map<String, Long> bytes = new HashMap<>();
+        long[] historyBytes = {0};
+        long expiredBefore = Horizon.of(node.catalog()).history().expiredBefore();
+        Tasks.forEach(node.scheduler(), tables.size(), READS_AT_ONCE, index -> {
+            Versioned<Pointer> pointer = tables.get(index);
+            if (pointer.get().exists()) {
+                bytes.put(pointer.name(), 0L);
+            }
+            Tasks.attempt("measure", () -> {
+                Table table = node.snapshots().at(pointer.get());
+                bytes.replace(pointer.name(), table.bytes());
+                historyBytes[0] += table.snapshot().historyBytes().kept(expiredBefore);
+            });
+        });
+        return new Usage(bytes, historyBytes[0], bytes.values().stream().reduce(historyBytes[0], Long::sum));
+    }
+
+    private AlmanacException past(String tenant, Limit limit, String cure) {
+        return ErrorCode.STORAGE_FULL
+                .because("This would take tenant " + tenant + " past its quota of " + limits.of(tenant, limit) + " "
+                        + limit.label() + ". " + cure + ", or ask the admin to raise it. Edits and lookups go on.")
+                .with("limit", limit.label());
+    }
+}

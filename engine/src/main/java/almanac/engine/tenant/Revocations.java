@@ -1,0 +1,119 @@
+package almanac.engine.tenant;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Calls;
+import almanac.engine.cluster.Members;
+import almanac.engine.core.Role;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Carries revocations to nodes whose mirror has stopped, and which go on answering lookups. The node that revokes tells
+ * all others, and a node whose feed is silent asks them in turn. A revocation is for good, so news of one is never stale.
+ */
+public final class Revocations {
+    private static final long PAUSE_MILLIS = 250;
+    private static final long SILENCE_MILLIS = 1000;
+    private static final long ANSWER_MILLIS = 500;
+    private static final int PEERS_PER_ROUND = 8;
+
+    /** Tells of revoked tokens, and asks for those that a mirror at {@code revision} lacks. */
+    @JsonTypeName("compare-revoked")
+    public record CompareRevoked(long revision, List<String> tokens) implements Call<Revoked> {
+        @Override
+        public Class<Revoked> replyType() {
+            return Revoked.class;
+        }
+    }
+
+    public record Revoked(List<String> tokens) {}
+
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Members members;
+    private final Calls calls;
+    /** The ids of revoked tokens, until the mirror shows them. */
+    private final Set<String> heard = new ConcurrentSkipListSet<>();
+
+    private int turn;
+
+    public Revocations(Scheduler scheduler, Catalog catalog, Members members, Calls calls) {
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.members = members;
+        this.calls = calls;
+    }
+
+    public void start() {
+        calls.answer(CompareRevoked.class, theirs -> {
+            heard.addAll(theirs.tokens());
+            return new Revoked(Stream.concat(heard.stream(), revokedAfter(theirs.revision()))
+                    .toList());
+        });
+        Tasks.repeat(scheduler, "revocations", PAUSE_MILLIS, () -> {
+            heard.removeIf(this::isInMirror);
+            if (catalog.hasSynced() && catalog.silentMillis() > SILENCE_MILLIS) {
+                compareWith(nextPeers());
+            }
+        });
+    }
+
+    /** Any thread. Ask this before the mirror, to which an id moves from here. */
+    boolean hasHeardOf(String id) {
+        return heard.contains(id);
+    }
+
+    /** Returns once all nodes that answer promptly refuse the tokens. */
+    void announce(List<String> ids) {
+        heard.addAll(ids);
+        scheduler.awaitDone(compareWith(nodes()), ANSWER_MILLIS);
+    }
+
+    private CompletableFuture<Void> compareWith(List<String> nodes) {
+        CompareRevoked mine = new CompareRevoked(catalog.revision(), List.copyOf(heard));
+        return CompletableFuture.allOf(nodes.stream()
+                .map(node -> calls.send(node, mine, ANSWER_MILLIS)
+                        .thenAccept(theirs -> heard.addAll(theirs.tokens()))
+                        .exceptionally(_ -> null))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private List<String> nextPeers() {
+        List<String> nodes = nodes();
+        int first = turn % nodes.size();
+        turn = first + PEERS_PER_ROUND;
+        return IntStream.range(0, Math.min(nodes.size(), PEERS_PER_ROUND))
+                .mapToObj(index -> nodes.get((first + index) % nodes.size()))
+                .toList();
+    }
+
+    private List<String> nodes() {
+        return Stream.of(Role.values())
+                .flatMap(role -> members.with(role).stream())
+                .distinct()
+                .toList();
+    }
+
+    private Stream<String> revokedAfter(long revision) {
+        return catalog.revision() <= revision
+                ? Stream.empty()
+                : catalog.stream(Token.FAMILY, "", "")
+                        .filter(token ->
+                                token.generation() > revision && token.get().revoked())
+                        .map(Versioned::name);
+    }
+
+    private boolean isInMirror(String id) {
+        Token token = catalog.get(Token.FAMILY, id);
+        return token != null && token.revoked();
+    }
+}

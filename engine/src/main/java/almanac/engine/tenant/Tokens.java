@@ -1,0 +1,277 @@
+package almanac.engine.tenant;
+
+import static java.util.Objects.requireNonNullElse;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Page;
+import almanac.engine.core.Problem;
+import almanac.engine.core.Sha256;
+import almanac.engine.port.Scheduler;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues, lists, checks and revokes tokens. A check here rests on the mirror and on {@link Revocations}, so a write is
+ * checked once more by the swap that commits it.
+ */
+public final class Tokens {
+    private static final String PREFIX = "alm_";
+    private static final int ID_CHARS = 16;
+    private static final int SECRET_CHARS = 48;
+    private static final int NAME_CHARS = 100;
+    private static final int TOKENS_PER_SWAP = 500;
+
+    /** Also most of one, as when it was copied badly. */
+    private static final Pattern SECRET = Pattern.compile("\\p{XDigit}{" + (SECRET_CHARS - 8) + ",}");
+
+    public record Issued(String id, String token) {}
+
+    /** Each has a grant of its own, by which a connection that outlives it is told apart. */
+    private record Admin(byte[] hash, Grant grant) {}
+
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Revocations revocations;
+
+    /** The current one first. There are two while it is rotated. */
+    private volatile List<Admin> admins = List.of();
+
+    public Tokens(Scheduler scheduler, Catalog catalog, Revocations revocations, String adminToken) {
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.revocations = revocations;
+        useAdminTokens(List.of(adminToken));
+    }
+
+    /** From now on these are the admin's, the current one first. One thread at a time. */
+    public void useAdminTokens(List<String> tokens) {
+        admins = tokens.stream()
+                .map(Sha256::of)
+                .map(hash -> requireNonNullElse(
+                        adminWith(hash), new Admin(hash, new Grant(Grant.ADMIN.token(), null, Grant.Access.ADMIN))))
+                .toList();
+    }
+
+    /** What this node knows of a token; any thread. Null means that {@link #authenticate} must decide. */
+    public @Nullable Grant recognize(String token) {
+        byte[] hash = Sha256.of(token);
+        Admin admin = adminWith(hash);
+        if (admin != null) {
+            return admin.grant();
+        }
+        String id = idOf(token);
+        // By then the copies of an earlier tenant with the same name have stopped answering.
+        Token known =
+                catalog.hasSynced() && !revocations.hasHeardOf(id) ? catalog.getOnceHeeded(Token.FAMILY, id) : null;
+        return known != null && known.works() && MessageDigest.isEqual(hash, known.hash()) ? known.grant() : null;
+    }
+
+    /** Whether a grant that was recognised earlier still holds; any thread. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean stillHolds(Grant grant) {
+        if (grant.access() == Grant.Access.ADMIN) {
+            return admins.stream().anyMatch(admin -> admin.grant() == grant);
+        }
+        if (revocations.hasHeardOf(grant.token())) {
+            return false;
+        }
+        Token known = catalog.get(Token.FAMILY, grant.token());
+        return known == null || known.works();
+    }
+
+    /** For a request that has waited since its token was recognised; any thread. */
+    public void requireStillHolds(Grant grant) {
+        if (!stillHolds(grant)) {
+            throw ErrorCode.UNAUTHORIZED.because(
+                    "The token was revoked or replaced while the request was under way. Send it again with a valid one.");
+        }
+    }
+
+    /** Hides whatever in a text may be a token or the cluster's secret. An issued token keeps its id. */
+    public static String withoutSecrets(String text) {
+        return SECRET.matcher(text).replaceAll("...");
+    }
+
+    /** The name that a token was given, be it revoked since, or else its id; any thread. */
+    public String nameOf(String id) {
+        Token token = catalog.get(Token.FAMILY, id);
+        return token == null ? id : requireNonNullElse(token.name(), id);
+    }
+
+    /**
+     * A token that may have been made or resumed too lately for the mirror is refused only after a barrier. Tasks only,
+     * like all that follows.
+     */
+    public Grant authenticate(String token) {
+        String id = idOf(token);
+        boolean mayBeNew = !catalog.hasSynced() || catalog.get(Token.FAMILY, id) == null || isSuspended(token);
+        if (!id.isEmpty() && mayBeNew && !revocations.hasHeardOf(id)) {
+            catalog.sync();
+        }
+        Grant grant = recognize(token);
+        if (grant == null) {
+            throw ErrorCode.UNAUTHORIZED.because(
+                    isSuspended(token)
+                            ? "The token is suspended, since the cluster was recovered from a backup."
+                                    + " Ask the operator to run `almanac token resume`."
+                            : "The token is unknown or revoked. Send a valid one as a Bearer token.");
+        }
+        return grant;
+    }
+
+    /**
+     * The idempotency key decides the id, and the secret is a hash of the admin token, the key and a stored salt. So a
+     * retry gets the same token from any node, though none stores it. A token without a tenant covers them all.
+     *
+     * @param salt fresh random text from a secure source
+     */
+    public Issued issue(
+            @Nullable String tenant, Grant.Access access, @Nullable String name, String idempotencyKey, String salt) {
+        if (name != null) {
+            checkName(name);
+        }
+        String id = hashOf("token id/" + requireNonNullElse(tenant, "") + "/" + idempotencyKey, ID_CHARS);
+        Grant grant = new Grant(id, tenant, access);
+        byte[] hash = Sha256.of(derive(id, idempotencyKey, salt));
+        catalog.update(transaction -> {
+            Versioned<Token> record = catalog.read(Token.FAMILY, id);
+            if (record.value() == null) {
+                if (tenant != null) {
+                    transaction.require(Tenant.undeleted(catalog, tenant));
+                }
+                transaction.replace(record, new Token(grant, hash, false, salt, name, scheduler.wallMillis(), false));
+            }
+        });
+        Token stored = catalog.read(Token.FAMILY, id).get();
+        String token = derive(id, idempotencyKey, stored.salt());
+        if (!stored.grant().equals(grant) || !Objects.equals(stored.name(), name)) {
+            throw ErrorCode.IDEMPOTENCY_KEY_REUSED.because(
+                    "This Idempotency-Key made another token. Use a new key for each token.");
+        }
+        if (!MessageDigest.isEqual(Sha256.of(token), stored.hash())) {
+            throw ErrorCode.CONFLICT
+                    .because("This Idempotency-Key made the token " + id
+                            + " under an earlier admin token, so it can't be shown again."
+                            + " If you have lost it, revoke it and make another under a new key.")
+                    .with("id", id);
+        }
+        return new Issued(id, token);
+    }
+
+    /** Those that are not revoked, by id. */
+    public Page<Token> list(Predicate<Grant> wanted, @Nullable String cursor, int limit) {
+        catalog.sync();
+        Stream<Token> tokens = catalog.stream(Token.FAMILY, "", requireNonNullElse(cursor, ""))
+                .map(Versioned::get)
+                .filter(token -> !token.revoked() && wanted.test(token.grant()));
+        return Page.of(tokens, limit, token -> token.grant().token());
+    }
+
+    public void revoke(@Nullable String tenant, String id) {
+        catalog.update(transaction -> {
+            Versioned<Token> record = catalog.read(Token.FAMILY, id);
+            Token token = record.value();
+            if (token == null || !Objects.equals(token.grant().tenant(), tenant)) {
+                throw notFound(id);
+            }
+            if (!token.revoked()) {
+                transaction.replace(record, token.revoke());
+            }
+        });
+        revocations.announce(List.of(id));
+    }
+
+    /** Those of a tenant that is being deleted, for as long as that is its record. */
+    public void revokeAll(Versioned<Tenant> tenant) {
+        List<String> ids = catalog.stream(Token.FAMILY, "", "")
+                .filter(token -> !token.get().revoked()
+                        && tenant.name().equals(token.get().grant().tenant()))
+                .map(Versioned::name)
+                .toList();
+        if (!catalog.holds(tenant.unchanged())) {
+            return;
+        }
+        ids.stream().gather(Gatherers.windowFixed(TOKENS_PER_SWAP)).forEach(some -> {
+            catalog.update(transaction -> some.stream()
+                    .map(id -> catalog.read(Token.FAMILY, id))
+                    .forEach(token -> transaction.replace(token, token.get().revoke())));
+            revocations.announce(some);
+        });
+    }
+
+    /** Ends the suspension of these tokens, or with null of all, and returns how many had one. Safe to repeat. */
+    public int resume(@Nullable List<String> ids) {
+        catalog.sync();
+        Stream<Versioned<Token>> named = ids == null
+                ? catalog.stream(Token.FAMILY, "", "")
+                : ids.stream().distinct().map(this::unrevoked);
+        List<String> suspended = named.filter(token -> token.get().isSuspended())
+                .map(Versioned::name)
+                .toList();
+        suspended.stream()
+                .gather(Gatherers.windowFixed(TOKENS_PER_SWAP))
+                .forEach(some -> catalog.update(transaction -> some.stream()
+                        .map(id -> catalog.read(Token.FAMILY, id))
+                        .filter(token -> token.get().isSuspended())
+                        .forEach(token -> transaction.replace(token, token.get().resume()))));
+        return suspended.size();
+    }
+
+    private @Nullable Admin adminWith(byte[] hash) {
+        for (Admin admin : admins) {
+            if (MessageDigest.isEqual(hash, admin.hash())) {
+                return admin;
+            }
+        }
+        return null;
+    }
+
+    private Versioned<Token> unrevoked(String id) {
+        Versioned<Token> record = catalog.read(Token.FAMILY, id);
+        if (record.value() == null || record.get().revoked()) {
+            throw notFound(id);
+        }
+        return record;
+    }
+
+    private boolean isSuspended(String token) {
+        Token known = catalog.get(Token.FAMILY, idOf(token));
+        return known != null && known.isSuspended() && MessageDigest.isEqual(Sha256.of(token), known.hash());
+    }
+
+    private String derive(String id, String idempotencyKey, String salt) {
+        String material = HexFormat.of().formatHex(admins.getFirst().hash()) + "/" + salt + "/" + idempotencyKey;
+        return PREFIX + id + "_" + hashOf(material, SECRET_CHARS);
+    }
+
+    private static void checkName(String name) {
+        if (name.isBlank() || name.length() > NAME_CHARS || name.chars().anyMatch(Character::isISOControl)) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A token's name is one line of 1 to " + NAME_CHARS + " characters.");
+        }
+    }
+
+    private static AlmanacException notFound(String id) {
+        return ErrorCode.NOT_FOUND.because(
+                "There is no token with the id " + Problem.quote(withoutSecrets(id)) + " here. List them to see.");
+    }
+
+    private static String hashOf(String text, int chars) {
+        return HexFormat.of().formatHex(Sha256.of(text), 0, chars / 2);
+    }
+
+    private static String idOf(String token) {
+        int end = PREFIX.length() + ID_CHARS;
+        return token.startsWith(PREFIX) && token.length() > end ? token.substring(PREFIX.length(), end) : "";
+    }
+}

@@ -1,0 +1,38 @@
+package almanac.engine.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CborTest {
+    private record Row(Map<String, String> cells) {}
+
+    /** Jackson's table of names only adds up the groups of four bytes after the twelfth. */
+    @Test
+    void noTenantsColumnNamesKeepAnothersFromBeingRead() {
+        for (int tenant = 0; tenant < 10; tenant++) {
+            assertReadBack(new Row(IntStream.range(400 * tenant, 400 * (tenant + 1))
+                    .mapToObj(number -> "availability"
+                            + Integer.toBinaryString(4096 + number)
+                                    .replace("0", "_ams_fra")
+                                    .replace("1", "_fra_ams"))
+                    .collect(Collectors.toMap(name -> name, name -> name))));
+        }
+    }
+
+    @Test
+    void namesOfAnyLengthAndScriptAreReadAsWritten() {
+        for (String letter : new String[] {"a", "\0", "é", "名", "😀"}) {
+            assertReadBack(new Row(IntStream.range(0, 300)
+                    .mapToObj(letter::repeat)
+                    .collect(Collectors.toMap(name -> name, name -> name))));
+        }
+    }
+
+    private static void assertReadBack(Row row) {
+        assertThat(Cbor.decode(Cbor.encode(row), 0, Row.class)).isEqualTo(row);
+    }
+}

@@ -1,0 +1,87 @@
+package almanac.format.bytes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what an {@link Encoder} wrote. */
+public final class Decoder {
+    private final byte[] buffer;
+    private int position;
+
+    public Decoder(byte[] buffer) {
+        this(buffer, 0);
+    }
+
+    public Decoder(byte[] buffer, int position) {
+        this.buffer = buffer;
+        this.position = position;
+    }
+
+    /** Reads a format version, and refuses any but {@code known}. */
+    public Decoder expectFormat(int known, String what) {
+        long found = number();
+        if (found != known) {
+            throw new CorruptFileException(what + " has format version " + found + "; this release reads " + known);
+        }
+        return this;
+    }
+
+    public long number() {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = buffer[position++];
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+
+    public int count() {
+        return Math.toIntExact(number());
+    }
+
+    public boolean flag() {
+        return number() != 0;
+    }
+
+    public String text() {
+        int length = count();
+        position += length;
+        return new String(buffer, position - length, length, UTF_8);
+    }
+
+    public byte[] bytes() {
+        int length = count();
+        position += length;
+        return Arrays.copyOfRange(buffer, position - length, position);
+    }
+
+    /** Passes over what {@link #bytes} would copy, and returns its span. */
+    public long span() {
+        int length = count();
+        position += length;
+        return Span.of(position - length, length);
+    }
+
+    public <T> List<T> list(Function<Decoder, T> element) {
+        int count = count();
+        List<T> values = new ArrayList<>(Math.min(count, 1024));
+        for (int index = 0; index < count; index++) {
+            values.add(element.apply(this));
+        }
+        return List.copyOf(values);
+    }
+
+    public int position() {
+        return position;
+    }
+
+    public boolean hasMore() {
+        return position < buffer.length;
+    }
+}

@@ -1,0 +1,62 @@
+package almanac.format.cells;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** The keys of one lookup, end to end in one array: key {@code i} ends at {@code ends[i]}. */
+public record Keys(byte[] bytes, int[] ends) {
+    public static Keys of(List<String> keys) {
+        return of(keys.size(), index -> keys.get(index).getBytes(UTF_8));
+    }
+
+    public static Keys of(int count, IntFunction<byte[]> keys) {
+        Encoder bytes = new Encoder(16 * count);
+        int[] ends = new int[count];
+        for (int index = 0; index < ends.length; index++) {
+            byte[] key = keys.apply(index);
+            ends[index] = bytes.raw(key, 0, key.length).size();
+        }
+        return new Keys(bytes.toBytes(), ends);
+    }
+
+    /** The first so many. */
+    public Keys first(int count) {
+        return new Keys(bytes, Arrays.copyOf(ends, count));
+    }
+
+    public int count() {
+        return ends.length;
+    }
+
+    public int start(int index) {
+        return index == 0 ? 0 : ends[index - 1];
+    }
+
+    public int length(int index) {
+        return ends[index] - start(index);
+    }
+
+    /** For a call. The ends are copied as they are, since a rebase sends millions. */
+    public void encode(Encoder out) {
+        ByteBuffer numbers = ByteBuffer.allocate(Integer.BYTES * ends.length).order(ByteOrder.LITTLE_ENDIAN);
+        numbers.asIntBuffer().put(ends);
+        out.bytes(bytes).bytes(numbers.array());
+    }
+
+    public static Keys decode(Decoder in) {
+        byte[] bytes = in.bytes();
+        IntBuffer numbers =
+                ByteBuffer.wrap(in.bytes()).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+        int[] ends = new int[numbers.remaining()];
+        numbers.get(ends);
+        return new Keys(bytes, ends);
+    }
+}

@@ -1,0 +1,63 @@
+package almanac.format.cells;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A row's cells as UTF-8, in stored order. Nobody changes the arrays. */
+public record Row(byte[][] cells) {
+    public static Row of(List<String> texts) {
+        return new Row(texts.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new));
+    }
+
+    /** From the stored form: see {@link Schema}. */
+    public static @Nullable Row decode(byte @Nullable [] stored, int cellCount) {
+        return stored == null ? null : read(new Decoder(stored), cellCount);
+    }
+
+    public static Row read(Decoder in, int cellCount) {
+        byte[][] cells = new byte[cellCount][];
+        for (int cell = 0; cell < cellCount; cell++) {
+            cells[cell] = in.bytes();
+        }
+        return new Row(cells);
+    }
+
+    public void write(Encoder out) {
+        for (byte[] cell : cells) {
+            out.bytes(cell);
+        }
+    }
+
+    public List<String> texts() {
+        return Arrays.stream(cells).map(cell -> new String(cell, UTF_8)).toList();
+    }
+
+    /** What its cells count toward the limit of a row. */
+    public long bytes() {
+        long bytes = 0;
+        for (byte[] cell : cells) {
+            bytes += cell.length;
+        }
+        return bytes;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Row row && Arrays.deepEquals(cells, row.cells);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.deepHashCode(cells);
+    }
+
+    @Override
+    public String toString() {
+        return texts().toString();
+    }
+}

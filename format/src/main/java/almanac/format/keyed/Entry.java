@@ -1,0 +1,109 @@
+package almanac.format.keyed;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.format.cells.Row;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The <em>places</em> of one key that edits hold: the row's presence or absence, and some of its cells. Every other
+ * place follows the file. {@link EntryBytes} has the stored form. Nobody changes the arrays.
+ *
+ * @param version the last edit of the key
+ * @param rowVersion the put that holds the presence, the first of an unbroken series of deletions, or the last clear
+ * @param cellVersions for each cell, the edit that holds it, or 0
+ * @param cells null where the file's cell shows. A row that the file lacks keeps copies here of those that aren't held
+ */
+public record Entry(long version, Presence presence, long rowVersion, long[] cellVersions, byte[] @Nullable [] cells) {
+
+    public enum Presence {
+        /** The row is there if the file has it, or if any of its cells is held. */
+        FREE,
+        PRESENT,
+        ABSENT
+    }
+
+    public static Entry put(long version, Row row) {
+        long[] versions = new long[row.cells().length];
+        Arrays.fill(versions, version);
+        return new Entry(version, Presence.PRESENT, version, versions, row.cells());
+    }
+
+    /** {@code sinceVersion} is the first of the deletions that this one repeats, or its own. */
+    public static Entry delete(long version, long sinceVersion, int cellCount) {
+        return new Entry(version, Presence.ABSENT, sinceVersion, new long[cellCount], new byte[cellCount][]);
+    }
+
+    /** Holds nothing. At version 0, it stands for a key without an entry. */
+    public static Entry clear(long version, int cellCount) {
+        return new Entry(version, Presence.FREE, version, new long[cellCount], new byte[cellCount][]);
+    }
+
+    /** This entry with some cells, given by position, held from a version on. */
+    public Entry patch(long patchVersion, Map<Integer, byte[]> changes) {
+        byte[][] patched = cells.clone();
+        long[] versions = cellVersions.clone();
+        changes.forEach((cell, value) -> {
+            patched[cell] = value;
+            versions[cell] = patchVersion;
+        });
+        return new Entry(patchVersion, presence, rowVersion, versions, patched);
+    }
+
+    /** The last put, delete or clear, or 0. */
+    public long rowEditedAt() {
+        return presence == Presence.ABSENT ? version : rowVersion;
+    }
+
+    public boolean holds(int cell) {
+        return cellVersions[cell] > 0;
+    }
+
+    public boolean holdsAnything() {
+        for (long cellVersion : cellVersions) {
+            if (cellVersion > 0) {
+                return true;
+            }
+        }
+        return presence != Presence.FREE;
+    }
+
+    /** Whether it is a row by itself, whatever the file has. */
+    public boolean isWhole() {
+        for (byte[] cell : cells) {
+            if (cell == null) {
+                return false;
+            }
+        }
+        return presence != Presence.ABSENT && holdsAnything();
+    }
+
+    /** The table's row, given the file's. */
+    public @Nullable Row over(@Nullable Row file) {
+        if (isWhole()) {
+            return new Row(cells);
+        }
+        return presence == Presence.ABSENT || file == null ? null : new Row(filledFrom(file).cells);
+    }
+
+    /** With copies of a row's cells wherever it has none. */
+    public Entry filledFrom(Row row) {
+        byte[][] filled = cells.clone();
+        for (int cell = 0; cell < filled.length; cell++) {
+            filled[cell] = filled[cell] != null ? filled[cell] : row.cells()[cell];
+        }
+        return new Entry(version, presence, rowVersion, cellVersions, filled);
+    }
+
+    /** The value of a cell that is held. */
+    public byte[] cell(int cell) {
+        return requireNonNull(cells[cell]);
+    }
+
+    public Value encode() {
+        return new Value(
+                presence == Presence.ABSENT ? Layer.Kind.DELETES : Layer.Kind.INSERTS, EntryBytes.encode(this));
+    }
+}

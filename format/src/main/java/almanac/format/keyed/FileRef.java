@@ -1,0 +1,134 @@
+package almanac.format.keyed;
+
+import almanac.format.bytes.Address;
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.LittleEndian;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/**
+ * Names one immutable file. Every file ends in the CRC-32C of the bytes before it, which is repeated here. So are a keyed
+ * file's rows and salt, and a row file's rows and the length of its records. They are 0 for any other.
+ */
+public record FileRef(Address address, int length, int checksum, int rows, int salt, int recordBytes) {
+    private static final int ROW_FILE_TAG = 5;
+
+    /** A checksum goes in steps, because the JVM can't reach a safepoint inside one. */
+    private static final int CRC_STEP_BYTES = 256 << 10;
+
+    public FileRef(Address address, int length, int checksum, int rows, int salt) {
+        this(address, length, checksum, rows, salt, 0);
+    }
+
+    public boolean isRowFile() {
+        return recordBytes > 0;
+    }
+
+    /** Refers to a keyed file that is still in memory. */
+    public static FileRef inlineKeyed(byte[] file) {
+        KeyedFile keyed = KeyedFile.of(file);
+        FileLayout layout = keyed.layout();
+        return new FileRef(new Address.Inline(file), file.length, trailer(keyed.bytes()), layout.rows(), layout.salt());
+    }
+
+    /** Ends a file of metadata with its checksum. */
+    public static FileRef seal(Encoder content) {
+        byte[] file = Arrays.copyOf(content.array(), content.size() + FileLayout.TRAILER_BYTES);
+        MemorySegment bytes = MemorySegment.ofArray(file);
+        bytes.set(LittleEndian.INT, content.size(), crc(bytes));
+        return new FileRef(new Address.Inline(file), file.length, trailer(bytes), 0, 0);
+    }
+
+    /** Throws {@link CorruptFileException} unless a file that nothing refers to is as {@link #seal} made it. */
+    public static void verifySealed(byte[] file) {
+        MemorySegment bytes = MemorySegment.ofArray(file);
+        if (file.length < FileLayout.TRAILER_BYTES || crc(bytes) != trailer(bytes)) {
+            throw new CorruptFileException("a file of metadata fails its checksum");
+        }
+    }
+
+    /** Only for a file that isn't stored yet. */
+    public byte[] inlineBytes() {
+        return ((Address.Inline) address).bytes();
+    }
+
+    public FileRef at(Address moved) {
+        return new FileRef(moved, length, checksum, rows, salt, recordBytes);
+    }
+
+    /** Throws {@link CorruptFileException} unless these are the file's bytes. */
+    public void verify(MemorySegment bytes) {
+        verify(bytes, MemorySegment::asByteBuffer);
+    }
+
+    /**
+     * As {@link #verify(MemorySegment)}, for a mapping that may have a bad sector or be cut short. It works on copies,
+     * because a fault in a copy is an error, and one in the JVM's checksum routine ends the process.
+     */
+    public void verifyMapped(MemorySegment bytes) {
+        ByteBuffer copy = ByteBuffer.allocate(CRC_STEP_BYTES);
+        try {
+            verify(bytes, step -> copy.clear().put(step.asByteBuffer()).flip());
+        } catch (InternalError fault) {
+            throw new CorruptFileException("the file at " + address + " can't be read");
+        }
+    }
+
+    private void verify(MemorySegment bytes, Function<MemorySegment, ByteBuffer> read) {
+        if (bytes.byteSize() != length || crc(bytes, read) != checksum || trailer(bytes) != checksum) {
+            throw new CorruptFileException("the file at " + address + " fails its checksum");
+        }
+    }
+
+    public void encode(Encoder out) {
+        if (isRowFile()) {
+            out.number(ROW_FILE_TAG).number(recordBytes);
+        }
+        switch (address) {
+            case Address.Inline(byte[] bytes) -> out.number(0).bytes(bytes);
+            case Address.Packed(long claim, int pack, int offset) ->
+                out.number(1).number(claim).number(pack).number(offset);
+            case Address.Stored(Address.Kind kind, long owner, long sequence) ->
+                out.number(2 + kind.ordinal()).number(owner).number(sequence);
+        }
+        out.number(length).number(Integer.toUnsignedLong(checksum)).number(rows).number(Integer.toUnsignedLong(salt));
+    }
+
+    public static FileRef decode(Decoder in) {
+        int tag = in.count();
+        int recordBytes = 0;
+        if (tag == ROW_FILE_TAG) {
+            recordBytes = in.count();
+            tag = in.count();
+        }
+        Address address = switch (tag) {
+            case 0 -> new Address.Inline(in.bytes());
+            case 1 -> new Address.Packed(in.number(), in.count(), in.count());
+            default -> new Address.Stored(Address.Kind.values()[tag - 2], in.number(), in.number());
+        };
+        return new FileRef(address, in.count(), (int) in.number(), in.count(), (int) in.number(), recordBytes);
+    }
+
+    private static int trailer(MemorySegment file) {
+        return file.get(LittleEndian.INT, file.byteSize() - FileLayout.TRAILER_BYTES);
+    }
+
+    /** The CRC-32C of all but the trailer. */
+    public static int crc(MemorySegment file) {
+        return crc(file, MemorySegment::asByteBuffer);
+    }
+
+    private static int crc(MemorySegment file, Function<MemorySegment, ByteBuffer> read) {
+        long end = file.byteSize() - FileLayout.TRAILER_BYTES;
+        CRC32C crc = new CRC32C();
+        for (long position = 0; position < end; position += CRC_STEP_BYTES) {
+            crc.update(read.apply(file.asSlice(position, Math.min(CRC_STEP_BYTES, end - position))));
+        }
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,66 @@
+package almanac.format.keyed;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.KeyHash;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Keyed files that split the hash range between them: none, or a power of two. */
+public record FileSet(List<FileRef> files) {
+    public static final FileSet EMPTY = new FileSet(List.of());
+
+    public FileSet {
+        files = List.copyOf(files);
+        if (Integer.bitCount(files.size()) > 1) {
+            throw new IllegalArgumentException(files.size() + " files can't partition the hash range");
+        }
+    }
+
+    public boolean isEmpty() {
+        return files.isEmpty();
+    }
+
+    public int partitionBits() {
+        return isEmpty() ? 0 : Integer.numberOfTrailingZeros(files.size());
+    }
+
+    public FileRef fileFor(long hash) {
+        return files.get(KeyHash.partition(hash, partitionBits()));
+    }
+
+    public long rows() {
+        long rows = 0;
+        for (FileRef file : files) {
+            rows += file.rows();
+        }
+        return rows;
+    }
+
+    public long bytes() {
+        long bytes = 0;
+        for (FileRef file : files) {
+            bytes += file.length();
+        }
+        return bytes;
+    }
+
+    public FileSet map(UnaryOperator<FileRef> move) {
+        if (isEmpty()) {
+            return this;
+        }
+        List<FileRef> moved = new ArrayList<>(files);
+        moved.replaceAll(move);
+        return moved.equals(files) ? this : new FileSet(moved);
+    }
+
+    public void encode(Encoder out) {
+        out.list(files, FileRef::encode);
+    }
+
+    public static FileSet decode(Decoder in) {
+        List<FileRef> files = in.list(FileRef::decode);
+        return files.isEmpty() ? EMPTY : new FileSet(files);
+    }
+}

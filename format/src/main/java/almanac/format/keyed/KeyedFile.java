@@ -1,0 +1,183 @@
+package almanac.format.keyed;
+
+import static almanac.format.bytes.LittleEndian.INT;
+import static almanac.format.bytes.LittleEndian.LONG;
+import static almanac.format.bytes.LittleEndian.LONGS;
+
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.bytes.LittleEndian;
+import almanac.format.bytes.Span;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one keyed file, on the heap or mapped. Any thread may use it. A mapping can change under its reader, so each read
+ * copies what it needs, checks the copy, and throws {@link CorruptFileException} if that fails. See {@link FileLayout}
+ * for the bytes.
+ */
+public final class KeyedFile {
+    private final MemorySegment bytes;
+    private final FileLayout layout;
+
+    /** The same bytes if they are a whole array, which is cheaper to read than a segment. */
+    private final byte @Nullable [] array;
+
+    /** The caller has verified the checksum, which shows that this is the file that it means. */
+    public KeyedFile(MemorySegment bytes) {
+        if (byteAt(bytes, 0) != FileLayout.MAGIC || byteAt(bytes, 1) != FileLayout.FORMAT_VERSION) {
+            throw new CorruptFileException("not a keyed file of format version " + FileLayout.FORMAT_VERSION);
+        }
+        this.bytes = bytes;
+        this.array = bytes.heapBase().orElse(null) instanceof byte[] whole && whole.length == bytes.byteSize()
+                ? whole
+                : null;
+        this.layout = new FileLayout(
+                byteAt(bytes, 2),
+                byteAt(bytes, 3) != 0,
+                bytes.get(INT, FileLayout.ROWS_OFFSET),
+                (int) bytes.byteSize(),
+                bytes.get(INT, FileLayout.SALT_OFFSET));
+    }
+
+    public static KeyedFile of(byte[] bytes) {
+        return new KeyedFile(MemorySegment.ofArray(bytes));
+    }
+
+    public MemorySegment bytes() {
+        return bytes;
+    }
+
+    public FileLayout layout() {
+        return layout;
+    }
+
+    public byte @Nullable [] get(long hash, byte[] key) {
+        return valueIn(records(hash, hash), key);
+    }
+
+    /** The checked records of the buckets that cover a range of hashes. */
+    public byte[] records(long firstHash, long lastHash) {
+        long indexSpan = layout.indexSpan(firstHash, lastHash);
+        byte[] index = copy(indexSpan);
+        return layout.checkBuckets(indexSpan, index, copy(layout.recordsSpan(index)));
+    }
+
+    /** The key's value among checked records. */
+    public static byte @Nullable [] valueIn(byte[] records, byte[] key) {
+        long span = search(records, 0, records.length, key, 0, key.length);
+        return span == Span.ABSENT
+                ? null
+                : Arrays.copyOfRange(records, Span.start(span), Span.start(span) + Span.length(span));
+    }
+
+    /** It has all of {@link FileLayout#filterMask} set if the file holds the key. Only for filtered files. */
+    long filterWord(long hash) {
+        int offset = layout.filterOffset(layout.filterSlot(hash));
+        long word = bytes.get(LONG, offset);
+        layout.checkWord(offset, word, bytes.get(INT, offset + Long.BYTES));
+        return word;
+    }
+
+    /** See {@link OpenLayer#sift}. */
+    int sift(long[] hashes, long[] masks, int keys, int[] passed) {
+        byte[] heap = array;
+        FileLayout own = layout;
+        int count = 0;
+        if (heap != null) {
+            for (int index = 0; index < keys; index++) {
+                int offset = own.filterOffset(own.filterSlot(hashes[index]));
+                long word = (long) LONGS.get(heap, offset);
+                own.checkWord(offset, word, (int) LittleEndian.INTS.get(heap, offset + Long.BYTES));
+                passed[count] = index;
+                count += passes(masks[index], word);
+            }
+            return count;
+        }
+        int sum = 0;
+        for (int index = 0; index < keys; index++) {
+            sum += byteAt(bytes, own.filterOffset(own.filterSlot(hashes[index])) + Long.BYTES);
+        }
+        // Stored only so that the compiler keeps those loads, whose misses overlap.
+        passed[0] = sum;
+        for (int index = 0; index < keys; index++) {
+            passed[count] = index;
+            count += passes(masks[index], filterWord(hashes[index]));
+        }
+        return count;
+    }
+
+    /** 1 or 0, without a branch. */
+    static int passes(long mask, long word) {
+        return Long.numberOfLeadingZeros(mask & ~word) >>> 6;
+    }
+
+    /** The span of the hash's bucket. It lies within the file, but only {@link #copyBucket} shows that it is right. */
+    public long bucketSpan(long hash) {
+        int entry = layout.indexOffset(layout.bucket(hash));
+        return layout.recordsSpan(bytes.get(INT, entry), bytes.get(INT, entry + FileLayout.INDEX_ENTRY_BYTES));
+    }
+
+    public void copyBucket(long hash, long bucketSpan, byte[] target, int position) {
+        int entry = layout.indexOffset(layout.bucket(hash));
+        MemorySegment.copy(
+                bytes, ValueLayout.JAVA_BYTE, Span.start(bucketSpan), target, position, Span.length(bucketSpan));
+        layout.checkBucket(entry, bytes.get(INT, entry + Integer.BYTES), target, position, Span.length(bucketSpan));
+    }
+
+    /** Searches the records between two offsets, and returns the span of the key's value or {@link Span#ABSENT}. */
+    public static long search(byte[] records, int from, int to, byte[] key, int keyOffset, int keyLength) {
+        int position = from;
+        while (position < to) {
+            long first = varint(records, position);
+            long second = varint(records, Span.start(first));
+            int keyStart = Span.start(second);
+            int valueStart = keyStart + Span.length(first);
+            if (Span.length(first) == keyLength && matches(records, keyStart, key, keyOffset, keyLength)) {
+                return Span.of(valueStart, Span.length(second));
+            }
+            position = valueStart + Span.length(second);
+        }
+        return Span.ABSENT;
+    }
+
+    /** Reads a length, and returns it as the span that starts right after it. */
+    public static long varint(byte[] source, int position) {
+        int next = source[position++];
+        int value = next & 0x7f;
+        for (int shift = 7; next < 0; shift += 7) {
+            next = source[position++];
+            value |= (next & 0x7f) << shift;
+        }
+        return Span.of(position, value);
+    }
+
+    public static byte byteAt(MemorySegment source, int position) {
+        return source.get(ValueLayout.JAVA_BYTE, position);
+    }
+
+    private byte[] copy(long span) {
+        byte[] copy = new byte[Span.length(span)];
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, Span.start(span), copy, 0, copy.length);
+        return copy;
+    }
+
+    private static boolean matches(byte[] records, int position, byte[] key, int offset, int length) {
+        if (length < Long.BYTES) {
+            for (int index = 0; index < length; index++) {
+                if (records[position + index] != key[offset + index]) {
+                    return false;
+                }
+            }
+            return true;
+        }
+        int last = length - Long.BYTES;
+        for (int index = 0; index < last; index += Long.BYTES) {
+            if ((long) LONGS.get(records, position + index) != (long) LONGS.get(key, offset + index)) {
+                return false;
+            }
+        }
+        return (long) LONGS.get(records, position + last) == (long) LONGS.get(key, offset + last);
+    }
+}

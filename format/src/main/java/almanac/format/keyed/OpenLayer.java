@@ -1,0 +1,49 @@
+package almanac.format.keyed;
+
+import almanac.format.cells.KeyHash;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** A layer whose files are all in memory or mapped. */
+public record OpenLayer(Layer.Kind kind, KeyedFile[] files) {
+    public static OpenLayer of(Layer layer, Function<FileRef, KeyedFile> open) {
+        List<FileRef> refs = layer.files().files();
+        KeyedFile[] files = new KeyedFile[refs.size()];
+        Arrays.setAll(files, index -> open.apply(refs.get(index)));
+        return new OpenLayer(layer.kind(), files);
+    }
+
+    public KeyedFile fileFor(long hash) {
+        return files[KeyHash.partition(hash, Integer.numberOfTrailingZeros(files.length))];
+    }
+
+    /**
+     * Lists the positions of those of the first so many hashes that pass their file's filter, and returns how many do. No
+     * branch depends on a filter, so the reads overlap.
+     */
+    public int sift(long[] hashes, long[] masks, int keys, int[] passed) {
+        if (files.length == 1 && keys > 0) {
+            return files[0].sift(hashes, masks, keys, passed);
+        }
+        // The first two loops only load the words, so that the misses overlap.
+        for (int index = 0; index < keys; index++) {
+            KeyedFile file = fileFor(hashes[index]);
+            passed[index] = file.layout().filterOffset(file.layout().filterSlot(hashes[index])) + Long.BYTES;
+        }
+        for (int index = 0; index < keys; index++) {
+            passed[index] = KeyedFile.byteAt(fileFor(hashes[index]).bytes(), passed[index]);
+        }
+        int count = 0;
+        for (int index = 0; index < keys; index++) {
+            passed[count] = index;
+            count += KeyedFile.passes(masks[index], fileFor(hashes[index]).filterWord(hashes[index]));
+        }
+        return count;
+    }
+
+    /** The slice must lie within one file. */
+    public Fragment fragment(Slice slice) {
+        return new Fragment(kind, fileFor(slice.firstHash()).records(slice.firstHash(), slice.lastHash()));
+    }
+}

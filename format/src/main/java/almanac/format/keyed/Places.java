@@ -1,0 +1,67 @@
+package almanac.format.keyed;
+
+import almanac.format.bytes.Span;
+import java.util.Arrays;
+
+/** An {@link Entry} that is read where it is stored: see {@link EntryBytes}. It is used again for key after key. */
+public final class Places {
+    /** For each cell, the edit that holds it, or 0. */
+    public final long[] versions;
+
+    /** For each cell, its span in {@link #bytes}, or {@code ABSENT} where the file's shows. */
+    public final long[] spans;
+
+    public byte[] bytes = new byte[0];
+    public long version;
+    public Entry.Presence presence = Entry.Presence.FREE;
+    public long rowVersion;
+
+    /** How many cells have values, and how many of those are held. */
+    public int filled;
+
+    int held;
+
+    public Places(int cellCount) {
+        versions = new long[cellCount];
+        spans = new long[cellCount];
+    }
+
+    public long rowEditedAt() {
+        return presence == Entry.Presence.ABSENT ? version : rowVersion;
+    }
+
+    public boolean holdsAnything() {
+        return held > 0 || presence != Entry.Presence.FREE;
+    }
+
+    public Entry toEntry() {
+        byte[][] cells = new byte[spans.length][];
+        for (int cell = 0; cell < cells.length; cell++) {
+            if (spans[cell] != Span.ABSENT) {
+                int start = Span.start(spans[cell]);
+                cells[cell] = Arrays.copyOfRange(bytes, start, start + Span.length(spans[cell]));
+            }
+        }
+        return new Entry(version, presence, rowVersion, versions.clone(), cells);
+    }
+
+    /** Notes where each cell of a stored row is. */
+    public static void readCells(byte[] row, int from, long[] cells) {
+        for (int cell = 0, at = from; cell < cells.length; cell++) {
+            cells[cell] = KeyedFile.varint(row, at);
+            at = Span.start(cells[cell]) + Span.length(cells[cell]);
+        }
+    }
+
+    /** Whether two values are the same. Either may be {@code ABSENT}. */
+    public static boolean same(byte[] left, long leftSpan, byte[] right, long rightSpan) {
+        int length = Span.length(leftSpan);
+        if (length != Span.length(rightSpan)) {
+            return false;
+        }
+        int leftStart = Span.start(leftSpan);
+        int rightStart = Span.start(rightSpan);
+        return length <= 0
+                || Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+    }
+}

@@ -1,0 +1,5 @@
+/** A large table's rows in the order of their upload, and the index that a copy builds over them. */
+@NullMarked
+package almanac.format.rows;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,49 @@
+package almanac.format.rule;
+
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
+import almanac.format.cells.KeyHash;
+import almanac.format.keyed.Places;
+
+/**
+ * What a purge keeps in the place of a value: enough to tell whether a later file has that value again. Another value is
+ * taken for it once in 2^32.
+ */
+final class Fingerprints {
+    private static final KeyHash HASH = new KeyHash(0);
+
+    private Fingerprints() {}
+
+    static byte[] of(byte[] array, long span) {
+        long print = HASH.of(array, Span.start(span), Span.length(span));
+        return new byte[] {(byte) print, (byte) (print >> 8), (byte) (print >> 16), (byte) (print >> 24)};
+    }
+
+    /** Of each cell of a stored row, laid out as a row. */
+    static byte[] ofRow(byte[] row, int cellCount) {
+        long[] cells = new long[cellCount];
+        Places.readCells(row, 0, cells);
+        Encoder out = new Encoder();
+        for (long cell : cells) {
+            out.bytes(of(row, cell));
+        }
+        return out.toBytes();
+    }
+
+    /** A row whose cells are unknown. Their fingerprints are empty. */
+    static byte[] ofUnknownRow(int cellCount) {
+        return new byte[cellCount];
+    }
+
+    /** The value may be {@code ABSENT}. An empty fingerprint matches any other. */
+    static boolean match(byte[] prints, long printSpan, byte[] array, long span) {
+        if (span == Span.ABSENT) {
+            return false;
+        }
+        if (Span.length(printSpan) == 0) {
+            return true;
+        }
+        byte[] print = of(array, span);
+        return Places.same(prints, printSpan, print, Span.of(0, print.length));
+    }
+}

@@ -1,0 +1,313 @@
+package almanac.format.rule;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.bytes.Span;
+import almanac.format.cells.Row;
+import almanac.format.keyed.Entry;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Places;
+import almanac.format.keyed.Value;
+import almanac.format.keyed.ValueAt;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the uploads so far have shown of one key's held places. Only what differs from the base's {@link Presumptions} is
+ * stored, and copies never need it. One of these is used again for key after key.
+ *
+ * <pre>
+ * the head: its flags, and what is known of a deletion; the entry's version; the {@link Fingerprints} of an erased row;
+ *     then for each note its place and flags, its age, the time of its agreement, and the value from before
+ * </pre>
+ */
+public final class Notes {
+    /** The place of the row's presence or absence. A cell's place is its position. */
+    static final int ROW = -1;
+
+    static final long NO_AGREEMENT = -1;
+
+    static final ValueAt NONE = ValueAt.of(new Value(Layer.Kind.INSERTS, new byte[2]));
+    private static final int CLASH = 1;
+    private static final int AGREED = 2;
+    private static final int HAS_BEFORE = 4;
+    private static final int BEFORE_HAS_ROW = 8;
+
+    /** Without {@code HAS_BEFORE}, the row's flag says that a fingerprint follows in place of the value. */
+    private static final int BEFORE_IS_ERASED = BEFORE_HAS_ROW;
+
+    private static final int DELETION_BITS = 7;
+    private static final int FORMAT_2 = 8;
+    private static final int HAS_ERASED_ROW = 16;
+
+    /** Of one place. But for its value from before, it counts only while the place keeps that version. */
+    static final class Note {
+        long version;
+        boolean clash;
+
+        /** The time of the first of the files that agree. */
+        long agreedMillis;
+
+        /**
+         * Holds what the next file is compared with in place of the last one: the value from before an agreement, or from
+         * before an upload that declared its base.
+         */
+        byte @Nullable [] before;
+
+        /** {@code ABSENT} if that file lacked the row. */
+        long beforeSpan;
+
+        /** Whether it holds only the value's fingerprint. */
+        boolean beforeIsErased;
+
+        void set(long itsVersion, boolean isClash, long agreed, Note compared) {
+            version = itsVersion;
+            clash = isClash;
+            agreedMillis = agreed;
+            setBefore(compared.before, compared.beforeSpan, compared.beforeIsErased);
+        }
+
+        void setBefore(byte @Nullable [] array, long span, boolean isErased) {
+            before = array;
+            beforeSpan = span;
+            beforeIsErased = isErased;
+        }
+
+        void setBlank(long itsVersion) {
+            version = itsVersion;
+            clash = false;
+            agreedMillis = NO_AGREEMENT;
+            setBefore(null, 0, false);
+        }
+
+        /** An empty value has nothing to erase. */
+        void eraseBefore() {
+            if (before != null && !beforeIsErased && Span.length(beforeSpan) > 0) {
+                byte[] print = Fingerprints.of(before, beforeSpan);
+                setBefore(print, Span.of(0, print.length), true);
+            }
+        }
+
+        /** Whether that is the value from before. */
+        boolean wasBefore(byte[] array, long span) {
+            return before != null
+                    && (beforeIsErased
+                            ? Fingerprints.match(before, beforeSpan, array, span)
+                            : Places.same(before, beforeSpan, array, span));
+        }
+
+        /** The place has the value at that span, and the last file has it too if {@code agrees}. */
+        Note presume(Presumptions presumed, int place, long itsVersion, boolean agrees, byte[] array, long span) {
+            version = itsVersion;
+            agreedMillis = agrees && span != Span.ABSENT ? presumed.agreedMillis(itsVersion) : NO_AGREEMENT;
+            clash = !agrees && itsVersion <= presumed.clashesThrough(place);
+            setBefore(agrees() ? array : null, span, false);
+            return this;
+        }
+
+        boolean agrees() {
+            return agreedMillis != NO_AGREEMENT;
+        }
+
+        boolean isBlank() {
+            return !clash && !agrees() && before == null;
+        }
+
+        /** The other is presumed, which no fingerprint is. */
+        boolean isLike(Note other) {
+            return clash == other.clash
+                    && agreedMillis == other.agreedMillis
+                    && !beforeIsErased
+                    && (other.before == null ? before == null : wasBefore(other.before, other.beforeSpan));
+        }
+    }
+
+    /** By place, from {@link #ROW} on. */
+    private final Note[] notes;
+
+    private boolean hasNotes;
+
+    /** The version of the deletion that is noted, or 0. */
+    long deletedAt;
+
+    /** How many uploads have had the key against that deletion and those that it repeats, up to 2. */
+    int uploadsWithKey;
+
+    /** Whether the last file lacked the key when that deletion was saved. */
+    boolean keyWasAbsent;
+
+    /**
+     * The fingerprints of the row that a purge took out of the last file, if one did. They stand in for it, whatever is
+     * edited, until an upload meets the key.
+     */
+    final ValueAt erasedRow = new ValueAt();
+
+    Notes(int cellCount) {
+        notes = new Note[cellCount - ROW];
+        Arrays.setAll(notes, _ -> new Note());
+    }
+
+    /** Whether a place of the entry is in a clash that lasts. {@code file} is the key's row in the last file. */
+    public static boolean showClash(@Nullable Value stored, Presumptions presumed, Entry entry, @Nullable Row file) {
+        Notes known = new Notes(entry.cells().length).read(ValueAt.of(stored));
+        for (int place = ROW; place < entry.cells().length; place++) {
+            long version = place == ROW ? entry.rowEditedAt() : entry.cellVersions()[place];
+            Note note = known.of(place, version);
+            if (note != null
+                    ? note.clash
+                    : version > 0
+                            && version <= presumed.clashesThrough(place)
+                            && (file == null || !Arrays.equals(entry.cell(place), file.cells()[place]))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether any note is of a clash, whatever has been edited since. */
+    public static boolean mayShowClash(Value stored, int cellCount) {
+        return Arrays.stream(new Notes(cellCount).read(ValueAt.of(stored)).notes)
+                .anyMatch(note -> note.clash);
+    }
+
+    /** Whether a purge took the key's row out of the last file. */
+    public static boolean areOfErasedRow(Value stored, int cellCount) {
+        return new Notes(cellCount).read(ValueAt.of(stored)).erasedRow.isRow();
+    }
+
+    /** Whether they have a value from before that a later edit of the key may take on. */
+    public static boolean haveLastingValue(Value stored, int cellCount) {
+        Notes known = new Notes(cellCount).read(ValueAt.of(stored));
+        return IntStream.range(ROW, cellCount).anyMatch(place -> known.lasting(place) != null);
+    }
+
+    /** Such notes are written only to hide earlier ones. */
+    public static boolean areEmpty(Value stored) {
+        return ValueAt.of(stored).hasBytesOf(NONE);
+    }
+
+    static boolean areSame(ValueAt left, ValueAt right) {
+        return (left.exists() ? left : NONE).hasBytesOf(right.exists() ? right : NONE);
+    }
+
+    Notes read(ValueAt stored) {
+        for (int index = 0; hasNotes && index < notes.length; index++) {
+            notes[index].version = 0;
+        }
+        hasNotes = stored.exists();
+        deletedAt = 0;
+        erasedRow.moveTo(null, NONE.bytes, 0, 0);
+        if (!hasNotes) {
+            return this;
+        }
+        Decoder in = new Decoder(stored.bytes, stored.from);
+        int head = in.count();
+        int deleted = (head & DELETION_BITS) - 1;
+        long newest = in.number();
+        if (deleted >= 0) {
+            deletedAt = newest;
+            uploadsWithKey = deleted >> 1;
+            keyWasAbsent = (deleted & 1) != 0;
+        }
+        if ((head & HAS_ERASED_ROW) != 0) {
+            long row = in.span();
+            erasedRow.moveTo(Layer.Kind.BASE, stored.bytes, Span.start(row), Span.start(row) + Span.length(row));
+        }
+        while (in.position() < stored.to) {
+            int flags = in.count();
+            Note note = notes[flags >> 4];
+            note.version = newest - in.number();
+            note.clash = (flags & CLASH) != 0;
+            note.agreedMillis = (flags & AGREED) != 0 ? in.number() : NO_AGREEMENT;
+            int before = flags & (HAS_BEFORE | BEFORE_HAS_ROW);
+            long span = (flags & BEFORE_HAS_ROW) != 0 ? in.span() : Span.ABSENT;
+            note.setBefore(before == 0 ? null : stored.bytes, span, before == BEFORE_IS_ERASED);
+        }
+        if ((head & FORMAT_2) == 0) {
+            inferErasedRow();
+        }
+        return this;
+    }
+
+    /** In format 1, a purge noted only that the deleted row had been there. */
+    private void inferErasedRow() {
+        Note row = of(ROW, deletedAt);
+        if (row != null && !row.agrees() && row.wasBefore(NONE.bytes, Span.of(0, 0))) {
+            byte[] unknown = Fingerprints.ofUnknownRow(notes.length + ROW);
+            erasedRow.moveTo(Layer.Kind.BASE, unknown, 0, unknown.length);
+        }
+    }
+
+    /** Null if none is stored for that version of the place. */
+    @Nullable
+    Note of(int place, long version) {
+        return hasNotes && version > 0 && notes[place - ROW].version == version ? notes[place - ROW] : null;
+    }
+
+    /**
+     * The note of a place whose value the last file took over, whatever has been edited since. Its value from before
+     * lasts until an upload meets the key.
+     */
+    @Nullable
+    Note lasting(int place) {
+        Note note = notes[place - ROW];
+        return hasNotes && deletedAt == 0 && note.version > 0 && note.before != null ? note : null;
+    }
+
+    /** Writes one key's notes after another. They start like an {@link Entry}, with a number and a version. */
+    static final class Writer {
+        private final Encoder out = new Encoder();
+        private final ValueAt written = new ValueAt();
+        private long newest;
+
+        void begin(long entryVersion) {
+            out.clear();
+            newest = entryVersion;
+        }
+
+        /** Before all else. */
+        void addDeletion(int uploadsWithKey, boolean keyWasAbsent) {
+            addToHead(1 + 2 * uploadsWithKey + (keyWasAbsent ? 1 : 0));
+        }
+
+        /** Before any note. */
+        void addErasedRow(byte[] fingerprints) {
+            addToHead(HAS_ERASED_ROW);
+            out.bytes(fingerprints);
+        }
+
+        private void addToHead(int bits) {
+            if (isEmpty()) {
+                out.number(FORMAT_2).number(newest);
+            }
+            out.array()[0] |= (byte) bits;
+        }
+
+        void add(int place, Note note) {
+            addToHead(0);
+            byte[] before = note.before;
+            boolean hasRow = note.beforeSpan != Span.ABSENT;
+            int ofBefore = note.beforeIsErased ? BEFORE_IS_ERASED : HAS_BEFORE | (hasRow ? BEFORE_HAS_ROW : 0);
+            int flags = (note.clash ? CLASH : 0) | (note.agrees() ? AGREED : 0) | (before == null ? 0 : ofBefore);
+            out.number((place - ROW) << 4 | flags).number(newest - note.version);
+            if (note.agrees()) {
+                out.number(note.agreedMillis);
+            }
+            if (before != null && hasRow) {
+                int length = Span.length(note.beforeSpan);
+                out.number(length).raw(before, Span.start(note.beforeSpan), length);
+            }
+        }
+
+        boolean isEmpty() {
+            return out.size() == 0;
+        }
+
+        /** Good until the next {@link #begin}. */
+        ValueAt written() {
+            written.moveTo(Layer.Kind.INSERTS, out.array(), 0, out.size());
+            return isEmpty() ? NONE : written;
+        }
+    }
+}

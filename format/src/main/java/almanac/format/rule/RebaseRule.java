@@ -1,0 +1,402 @@
+package almanac.format.rule;
+
+import almanac.format.bytes.Span;
+import almanac.format.cells.Row;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Entry.Presence;
+import almanac.format.keyed.EntryBytes;
+import almanac.format.keyed.Places;
+import almanac.format.keyed.ValueAt;
+import almanac.format.rule.Notes.Note;
+import almanac.format.rule.Verdicts.Verdict;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an upload and the edits of one key meet, place by place. docs/promises.md has the rule in words. Below, {@code now}
+ * is the key's entry, {@code old} its row in the previous file and {@code fresh} its row in the uploaded one. Where a
+ * purge has taken the row out of the previous file, its fingerprints in the notes are compared in its place.
+ *
+ * <p>One thread has it {@link #meet} key after key, and asks for the results in between. It reads all values where they
+ * are stored, and allocates nothing for an entry that stays as it is.
+ */
+public final class RebaseRule {
+    private static final int UPLOADS_THAT_FIX_A_DELETION = 2;
+
+    /** The value of the row's place where there is a row. Every place of an absent row has {@code ABSENT}. */
+    private static final long THERE = Span.of(0, 0);
+
+    private final Schema from;
+    private final Terms terms;
+    private final Presumptions presumedBefore;
+    private final Presumptions presumedAfter;
+    private final Verdicts verdicts;
+    private final int[] sources;
+
+    private final Places now;
+    private final ValueAt entry = new ValueAt();
+    private final ValueAt old = new ValueAt();
+    private final ValueAt fresh = new ValueAt();
+    private final ValueAt restored = new ValueAt();
+    private final ValueAt restoredNotes = new ValueAt();
+    private final long[] oldCells;
+    private final long[] freshCells;
+    private final Notes known;
+    private final Notes knownToRestored;
+    private final Note presumed = new Note();
+
+    /** Has the previous file's value of a place as its value from before. */
+    private final Note inOld = new Note();
+
+    private boolean isOldErased;
+
+    /** By the upload's places, from the row's on: the note that each is left with, and whether the file agrees. */
+    private final Note[] notes;
+
+    private final boolean[] agreeing;
+    private final Notes.Writer written = new Notes.Writer();
+    private boolean notesDeletion;
+    private int uploadsWithKey;
+    private boolean keyWasAbsent;
+    private boolean clashed;
+    private boolean kept;
+    private Verdicts.@Nullable Result result;
+    private @Nullable ValueAt changed;
+
+    /** For each cell, how many fewer notes it would have had so far, if its clashes were presumed. */
+    private final int[] votes;
+
+    private long holdsUntilMillis = Long.MAX_VALUE;
+
+    /** {@code from} has the table's columns under the names that the upload gives them. */
+    public RebaseRule(Schema from, Schema to, Terms terms, Presumptions before, Presumptions after) {
+        this.from = from;
+        this.terms = terms;
+        presumedBefore = before;
+        presumedAfter = after;
+        verdicts = new Verdicts(from, to, terms.base());
+        sources = verdicts.sources;
+        now = new Places(from.cellCount());
+        known = new Notes(from.cellCount());
+        knownToRestored = new Notes(sources.length);
+        oldCells = new long[from.cellCount()];
+        freshCells = new long[sources.length];
+        votes = new int[sources.length];
+        notes = new Note[sources.length - Notes.ROW];
+        Arrays.setAll(notes, _ -> new Note());
+        agreeing = new boolean[notes.length];
+    }
+
+    /** Whether an entry that the rule leaves alone is still right in the upload's columns. */
+    public static boolean keepsPositions(Schema from, Schema to) {
+        return new Verdicts(from, to, 0).keepsPositions;
+    }
+
+    /** {@code restoredEntry} and {@code itsNotes} are the key's in the version that a restore brings back, if it has any. */
+    public void meet(
+            ValueAt stored,
+            ValueAt storedNotes,
+            ValueAt oldRow,
+            ValueAt freshRow,
+            ValueAt restoredEntry,
+            ValueAt itsNotes) {
+        read(oldRow, old, oldCells);
+        read(freshRow, fresh, freshCells);
+        restored.moveTo(restoredEntry);
+        restoredNotes.moveTo(itsNotes);
+        knownToRestored.read(itsNotes);
+        entry.moveTo(stored);
+        EntryBytes.read(stored, old, now);
+        known.read(storedNotes);
+        isOldErased = !old.isRow() && known.erasedRow.isRow();
+        if (isOldErased) {
+            Places.readCells(known.erasedRow.bytes, known.erasedRow.from, oldCells);
+        }
+        meetEachPlace();
+        if (!fresh.isRow() && clashed && terms.onClash() == Terms.OnClash.FILE) {
+            endEarlierPlaces();
+        }
+        result = null;
+        changed = null;
+        if (!noteWhatStays()) {
+            ValueAt next = ValueAt.of(result().entry().encode());
+            changed = next.hasBytesOf(stored) ? null : next;
+        }
+    }
+
+    /** The key's entry from now on, in the upload's columns. */
+    public ValueAt entry() {
+        return changed != null ? changed : entry;
+    }
+
+    public boolean changesEntry() {
+        return changed != null;
+    }
+
+    public boolean holdsAnything() {
+        return result == null ? now.holdsAnything() : result.entry().holdsAnything();
+    }
+
+    /** The key's notes from now on. They may be empty. */
+    public ValueAt notes() {
+        return written.written();
+    }
+
+    public boolean hasNotes() {
+        return !written.isEmpty();
+    }
+
+    /** Whether a restore writes {@link #notes} over those that it brings back, since they would let a deletion settle. */
+    public boolean outranksRestoredNotes() {
+        return terms.earlier() == Terms.Earlier.GIVE_WAY && notesDeletion && keyWasAbsent && freshHasKey();
+    }
+
+    /** The key's notes after a restore. They may be empty. */
+    public ValueAt notesAfterRestore() {
+        return outranksRestoredNotes() ? notes() : restoredNotes.exists() ? restoredNotes : Notes.NONE;
+    }
+
+    /** Whether they differ from those, which may be none. */
+    public boolean changesNotes(ValueAt stored) {
+        return stored.exists() ? !Notes.areSame(notes(), stored) : !written.isEmpty();
+    }
+
+    public boolean isRebased() {
+        return now.version > terms.base();
+    }
+
+    public boolean isKept() {
+        return kept;
+    }
+
+    public boolean hasClashed() {
+        return clashed;
+    }
+
+    public boolean isOverwritten() {
+        return result != null && result.overwritten();
+    }
+
+    public boolean isCounted() {
+        return isRebased() || kept || clashed || isOverwritten();
+    }
+
+    public Fate fate() {
+        return new Fate(isRebased(), kept, clashed, isOverwritten(), result().before(), result().after());
+    }
+
+    /** Whether the cells of the table's row have more than so many bytes now. */
+    public boolean leavesMoreThan(long bytes) {
+        Row after = (long) entry().length() + fresh.length() <= bytes ? null : result().after();
+        return after != null && after.bytes() > bytes;
+    }
+
+    /** A column that the upload removes although an edit that would stay wrote a value into it. */
+    public @Nullable String lostColumn() {
+        boolean earlierStay = terms.earlier() == Terms.Earlier.STAND && terms.onClash() != Terms.OnClash.FILE;
+        for (int cell : verdicts.removed) {
+            if (now.versions[cell] > (earlierStay ? 0 : terms.base()) && Span.length(now.spans[cell]) > 0) {
+                return from.cellNames().get(cell);
+            }
+        }
+        return null;
+    }
+
+    /** For all the keys so far: on terms with any time before this, the results would have been the same. */
+    public long holdsUntilMillis() {
+        return holdsUntilMillis;
+    }
+
+    /** The {@link Presumptions#clashesThrough} with which the keys so far would have had the fewest notes. */
+    public List<Long> likeliestClashes() {
+        return IntStream.range(0, votes.length)
+                .mapToObj(cell -> votes[cell] > 0 ? terms.base() : presumedAfter.clashesThrough(cell))
+                .toList();
+    }
+
+    private void meetEachPlace() {
+        clashed = false;
+        notesDeletion = false;
+        verdicts.row = switch (now.presence) {
+            case ABSENT -> meetDeletion();
+            case PRESENT -> meet(Notes.ROW, Notes.ROW, now.rowVersion, THERE, true);
+            case FREE -> Verdict.SETTLES;
+        };
+        for (int cell = 0; cell < sources.length; cell++) {
+            int source = sources[cell];
+            verdicts.cells[cell] = source >= 0 && now.versions[source] > 0
+                    ? meet(source, cell, now.versions[source], now.spans[source], true)
+                    : Verdict.SETTLES;
+        }
+    }
+
+    private Verdict meet(int source, int place, long version, long edit, boolean maySettle) {
+        ValueAt previous = isOldErased ? known.erasedRow : old;
+        inOld.setBefore(previous.bytes, valueIn(previous, oldCells, source), isOldErased && source != Notes.ROW);
+        long file = valueIn(fresh, freshCells, place);
+        boolean agrees = Places.same(fresh.bytes, file, now.bytes, edit);
+        Note note = known.of(source, version);
+        Note former = null;
+        if (note == null) {
+            boolean agreed = inOld.wasBefore(now.bytes, edit);
+            // The last file may be an odd one, so a value that is saved again keeps what was there before it.
+            former = agreed && agrees ? known.lasting(source) : null;
+            note = presumed.presume(presumedBefore, source, version, agreed, now.bytes, edit);
+        }
+        Note compared = former != null ? former : note.before != null ? note : inOld;
+        Note next = notes[place - Notes.ROW];
+        next.setBlank(version);
+        agreeing[place - Notes.ROW] = agrees;
+        if (version > terms.base()) {
+            if (agrees && terms.earlier() != Terms.Earlier.GIVE_WAY) {
+                next.set(version, false, terms.nowMillis(), compared);
+            }
+            return Verdict.STAYS;
+        }
+        if (terms.earlier() != Terms.Earlier.STAND) {
+            if (!agrees || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED) {
+                return Verdict.ENDS;
+            }
+            if (!note.isBlank() || !compared.wasBefore(fresh.bytes, file)) {
+                next.set(version, note.clash, note.agreedMillis, compared);
+            }
+            return Verdict.STAYS;
+        }
+        if (agrees) {
+            long agreedMillis = note.agrees() ? Math.min(note.agreedMillis, terms.nowMillis()) : terms.nowMillis();
+            if (note.agrees() && maySettle) {
+                if (terms.nowMillis() - agreedMillis >= terms.settleMillis()) {
+                    return Verdict.SETTLES;
+                }
+                holdsUntilMillis = Math.min(holdsUntilMillis, agreedMillis + terms.settleMillis());
+            }
+            next.set(version, false, agreedMillis, compared);
+            return Verdict.STAYS;
+        }
+        boolean asBefore = compared.wasBefore(fresh.bytes, file);
+        if (note.agrees() && !asBefore && maySettle) {
+            return Verdict.SETTLES;
+        }
+        if (asBefore && !note.agrees() && !note.clash) {
+            return Verdict.STAYS;
+        }
+        clashed = true;
+        next.clash = true;
+        return terms.onClash() == Terms.OnClash.FILE ? Verdict.ENDS : Verdict.STAYS;
+    }
+
+    /** A deletion of a key that no file has had since has no notes. */
+    private Verdict meetDeletion() {
+        boolean repeats = known.deletedAt >= now.rowVersion;
+        uploadsWithKey = repeats ? known.uploadsWithKey : 0;
+        keyWasAbsent = known.deletedAt == now.version ? known.keyWasAbsent : !old.isRow() && !isOldErased;
+        if (keyWasAbsent && !freshHasKey() && !repeats) {
+            notes[0].setBlank(now.version);
+            agreeing[0] = true;
+            boolean ends = terms.earlier() == Terms.Earlier.END || terms.earlier() == Terms.Earlier.GIVE_WAY;
+            return ends && now.version <= terms.base() ? Verdict.ENDS : Verdict.STAYS;
+        }
+        boolean maySettle = !keyWasAbsent && uploadsWithKey < UPLOADS_THAT_FIX_A_DELETION;
+        Verdict verdict = meet(Notes.ROW, Notes.ROW, now.version, Span.ABSENT, maySettle);
+        if (fresh.isRow() && now.version <= terms.base()) {
+            uploadsWithKey = Math.min(uploadsWithKey + 1, UPLOADS_THAT_FIX_A_DELETION);
+        }
+        notesDeletion = verdict == Verdict.STAYS;
+        if (outranksRestoredNotes()) {
+            // The count of a deletion that comes back is in the notes that these hide, so it is taken to be full.
+            boolean repeatsRestored = restored.exists()
+                    && restored.toValue()
+                                    .entry(sources.length, fresh.toRow(sources.length))
+                                    .presence()
+                            == Presence.ABSENT;
+            uploadsWithKey = repeatsRestored ? UPLOADS_THAT_FIX_A_DELETION : 0;
+        }
+        return verdict;
+    }
+
+    /** A file that comes back still counts as having the rows that a purge took out of it. */
+    private boolean freshHasKey() {
+        return fresh.isRow() || knownToRestored.erasedRow.isRow();
+    }
+
+    private void endEarlierPlaces() {
+        if (verdicts.row == Verdict.STAYS && now.rowEditedAt() <= terms.base()) {
+            verdicts.row = Verdict.ENDS;
+        }
+        for (int cell = 0; cell < sources.length; cell++) {
+            if (verdicts.cells[cell] == Verdict.STAYS && now.versions[sources[cell]] <= terms.base()) {
+                verdicts.cells[cell] = Verdict.ENDS;
+            }
+        }
+    }
+
+    /** Returns whether the entry is sure to stay as it is. */
+    private boolean noteWhatStays() {
+        written.begin(now.version);
+        if (notesDeletion) {
+            written.addDeletion(uploadsWithKey, keyWasAbsent);
+        }
+        if (outranksRestoredNotes() && !fresh.isRow()) {
+            written.addErasedRow(knownToRestored.erasedRow.toValue().bytes());
+        }
+        kept = false;
+        if (verdicts.row == Verdict.STAYS) {
+            note(Notes.ROW, now.presence == Presence.PRESENT ? THERE : Span.ABSENT);
+        }
+        int staying = 0;
+        for (int cell = 0; cell < sources.length; cell++) {
+            if (verdicts.cells[cell] == Verdict.STAYS) {
+                note(cell, now.spans[sources[cell]]);
+                staying++;
+            }
+        }
+        return verdicts.keepsPositions
+                && !restored.exists()
+                && EntryBytes.isCurrent(entry)
+                && (verdicts.row == Verdict.STAYS || now.presence == Presence.FREE)
+                && staying == now.filled
+                && (fresh.isRow() || staying == sources.length || now.presence == Presence.ABSENT);
+    }
+
+    private void note(int place, long edit) {
+        Note note = notes[place - Notes.ROW];
+        boolean agrees = agreeing[place - Notes.ROW];
+        if (!agrees && note.version <= terms.base()) {
+            kept = true;
+            if (place != Notes.ROW && note.version > presumedAfter.clashesThrough(place)) {
+                votes[place] += note.clash ? 1 : -1;
+            }
+        }
+        if (!note.isLike(presumed.presume(presumedAfter, place, note.version, agrees, now.bytes, edit))) {
+            written.add(place, note);
+            if (note.agreedMillis == terms.nowMillis()) {
+                holdsUntilMillis = Math.min(holdsUntilMillis, terms.nowMillis() + 1);
+            }
+        }
+    }
+
+    private Verdicts.Result result() {
+        if (result == null) {
+            Row freshRow = fresh.toRow(sources.length);
+            result = verdicts.carryOut(
+                    now.toEntry(),
+                    old.toRow(oldCells.length),
+                    freshRow,
+                    restored.exists() ? restored.toValue().entry(sources.length, freshRow) : null);
+        }
+        return result;
+    }
+
+    private static void read(ValueAt given, ValueAt own, long[] cells) {
+        own.moveTo(given);
+        if (own.isRow()) {
+            Places.readCells(own.bytes, own.from, cells);
+        }
+    }
+
+    private static long valueIn(ValueAt row, long[] cells, int place) {
+        return !row.isRow() ? Span.ABSENT : place == Notes.ROW ? THERE : cells[place];
+    }
+}

@@ -1,0 +1,28 @@
+package almanac.format.rule;
+
+/**
+ * The terms on which an upload meets a table's edits.
+ *
+ * @param base edits after this version are applied last, and {@code earlier} is for the others
+ * @param settleMillis how long files must agree with an edit to settle it
+ * @param nowMillis the time from which an agreement counts. It may fall behind, and never runs ahead
+ */
+public record Terms(long base, Earlier earlier, OnClash onClash, long settleMillis, long nowMillis) {
+    /** What becomes of the edits at or before the base. */
+    public enum Earlier {
+        /** Nothing shows that the file has seen them. */
+        STAND,
+        /** The file was made from the base. Those that it contradicts end, and the others stay as they were. */
+        STAY_IF_REPEATED,
+        /** The file is the whole truth. */
+        END,
+        /** Those of the version that is restored take their place, and later edits don't agree with its file. */
+        GIVE_WAY
+    }
+
+    public enum OnClash {
+        EDIT,
+        FILE,
+        REFUSE
+    }
+}

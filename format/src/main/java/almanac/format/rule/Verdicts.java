@@ -1,0 +1,141 @@
+package almanac.format.rule;
+
+import almanac.format.cells.Row;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Entry;
+import almanac.format.keyed.Entry.Presence;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link RebaseRule} has decided for each place of a key, and the entry and the rows that follow from that. */
+final class Verdicts {
+    private static final byte[] EMPTY = new byte[0];
+
+    enum Verdict {
+        STAYS,
+        SETTLES,
+        ENDS
+    }
+
+    /** The key's entry, and the table's row before and after, in the upload's columns. */
+    record Result(
+            Entry entry, @Nullable Row before, @Nullable Row after, boolean overwritten) {}
+
+    /** For each cell of the upload's schema, its position in the table's, or -1 if it is added. */
+    final int[] sources;
+
+    /** The table's cells that the upload lacks. */
+    final int[] removed;
+
+    final boolean keepsPositions;
+
+    /** By the upload's cells. */
+    final Verdict[] cells;
+
+    Verdict row = Verdict.SETTLES;
+
+    private final long base;
+
+    Verdicts(Schema from, Schema to, long base) {
+        List<String> before = from.cellNames();
+        List<String> after = to.cellNames();
+        this.base = base;
+        sources = after.stream().mapToInt(name -> Schema.indexOf(before, name)).toArray();
+        removed = IntStream.range(0, before.size())
+                // A restore may bring another key. The old one's cells go with their rows, as a plain key does.
+                .filter(cell -> Schema.indexOf(after, before.get(cell)) < 0
+                        && !from.key().contains(before.get(cell)))
+                .toArray();
+        keepsPositions =
+                Arrays.equals(sources, IntStream.range(0, before.size()).toArray());
+        cells = new Verdict[sources.length];
+    }
+
+    Result carryOut(Entry now, @Nullable Row old, @Nullable Row fresh, @Nullable Entry restored) {
+        Row before = move(now.over(old));
+        Entry entry = whatStays(now);
+        Row left = restored == null ? fresh : restored.over(fresh);
+        if (restored != null && now.rowEditedAt() <= base) {
+            entry = laidOver(restored, entry, left != null);
+        } else if (restored != null && now.presence() == Presence.PRESENT) {
+            entry = withReturningCells(restored, entry);
+        } else if (restored != null && now.presence() == Presence.ABSENT) {
+            // The restored notes count the uploads against the restored deletion, which this one now repeats.
+            long since = restored.presence() == Presence.ABSENT ? restored.rowVersion() : now.version();
+            entry = Entry.delete(now.version(), since, sources.length);
+        }
+        boolean lacksRow = now.rowEditedAt() <= base ? left == null : fresh == null;
+        if (lacksRow && entry.presence() != Presence.ABSENT && entry.holdsAnything() && before != null) {
+            entry = entry.filledFrom(before);
+        }
+        Row after = entry.over(fresh);
+        return new Result(entry, before, after, isOverwritten(now, after));
+    }
+
+    private Entry whatStays(Entry now) {
+        long[] versions = new long[sources.length];
+        byte[][] values = new byte[sources.length][];
+        for (int cell = 0; cell < sources.length; cell++) {
+            if (cells[cell] == Verdict.STAYS) {
+                versions[cell] = now.cellVersions()[sources[cell]];
+                values[cell] = now.cell(sources[cell]);
+            }
+        }
+        return row == Verdict.STAYS || now.presence() == Presence.FREE
+                ? new Entry(now.version(), now.presence(), now.rowVersion(), versions, values)
+                : new Entry(now.version(), Presence.FREE, 0, versions, values);
+    }
+
+    /** Patches after the base join the restored edits, unless those leave no row to patch. */
+    private static Entry laidOver(Entry restored, Entry later, boolean hasRow) {
+        if (later.holdsAnything() && !hasRow) {
+            return later;
+        }
+        long[] versions = restored.cellVersions().clone();
+        byte[][] values = restored.cells().clone();
+        for (int cell = 0; cell < values.length; cell++) {
+            if (later.holds(cell)) {
+                versions[cell] = later.cellVersions()[cell];
+                values[cell] = later.cell(cell);
+            }
+        }
+        long version = restored.presence() == Presence.ABSENT ? restored.version() : later.version();
+        return new Entry(version, restored.presence(), restored.rowVersion(), versions, values);
+    }
+
+    /** A put never wrote the columns that the table lacked then, so the restored edits of those stay. */
+    private Entry withReturningCells(Entry restored, Entry put) {
+        long[] versions = put.cellVersions().clone();
+        byte[][] values = put.cells().clone();
+        for (int cell = 0; cell < values.length; cell++) {
+            if (sources[cell] < 0) {
+                versions[cell] = restored.cellVersions()[cell];
+                values[cell] = restored.cells()[cell];
+            }
+        }
+        return new Entry(put.version(), put.presence(), put.rowVersion(), versions, values);
+    }
+
+    private boolean isOverwritten(Entry now, @Nullable Row after) {
+        boolean changed = row == Verdict.ENDS && (now.presence() == Presence.PRESENT) != (after != null);
+        for (int cell = 0; cell < sources.length && !changed; cell++) {
+            changed = cells[cell] == Verdict.ENDS
+                    && (after == null || !Arrays.equals(now.cell(sources[cell]), after.cells()[cell]));
+        }
+        for (int cell : removed) {
+            changed |= now.holds(cell) && now.cell(cell).length > 0 && now.cellVersions()[cell] <= base;
+        }
+        return changed;
+    }
+
+    private @Nullable Row move(@Nullable Row cellsBefore) {
+        if (cellsBefore == null || keepsPositions) {
+            return cellsBefore;
+        }
+        byte[][] moved = new byte[sources.length][];
+        Arrays.setAll(moved, cell -> sources[cell] < 0 ? EMPTY : cellsBefore.cells()[sources[cell]]);
+        return new Row(moved);
+    }
+}

@@ -1,0 +1,265 @@
+package almanac.format.snapshot;
+
+import almanac.format.bytes.Address;
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.cells.Rename;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.FileSet;
+import almanac.format.keyed.Run;
+import almanac.format.rule.Notes;
+import almanac.format.rule.Presumptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a snapshot that edits leave alone: the columns, the last file, and what uploads have shown of the edits.
+ *
+ * @param version the commit that made this base
+ * @param replacedAt the last upload, restore or drop; an upload with an older base conflicts
+ * @param past the bases before this one that history keeps, newest first
+ * @param oldestVersion versions before this one lost their base
+ */
+public record Base(long version, long replacedAt, Content content, List<Past> past, long oldestVersion) {
+    public static final Base NONE = new Base(0, 0, new Dropped(new byte[0]), List.of(), 0);
+    private static final int FORMAT_VERSION = 3;
+
+    /**
+     * An earlier base: its first version, the uploads that own its objects, and the revision that ended it. The files that a
+     * fold has replaced are listed in the same way, under the version of their base.
+     *
+     * @param beforeFold the file that held the base until that fold
+     */
+    public record Past(
+            long version,
+            List<Long> owners,
+            long endRevision,
+            @Nullable FileRef beforeFold) {
+        Past(long version, List<Long> owners, long endRevision) {
+            this(version, owners, endRevision, null);
+        }
+
+        private void encode(Encoder out) {
+            out.number(version)
+                    .list(owners, (owner, to) -> to.number(owner))
+                    .number(endRevision)
+                    .flag(beforeFold != null);
+            if (beforeFold != null) {
+                beforeFold.encode(out);
+            }
+        }
+
+        private static Past decode(Decoder in) {
+            return new Past(in.number(), in.list(Decoder::number), in.number(), in.flag() ? FileRef.decode(in) : null);
+        }
+    }
+
+    public sealed interface Content {}
+
+    /**
+     * @param notes runs of {@link Notes}, oldest first
+     * @param uploadedMillis when the last file was committed, or 0. A restore leaves it as it is
+     * @param presumed what holds of the places that have no notes
+     * @param renames those that its upload made, which an undo takes back
+     */
+    public record Live(
+            Schema schema,
+            FileLayer file,
+            List<Run> notes,
+            Presumptions presumed,
+            List<Rename> renames,
+            long uploadedMillis)
+            implements Content {
+        public static Live empty(Schema schema) {
+            return of(schema, FileLayer.EMPTY);
+        }
+
+        /** Of a table whose edits no upload has met. */
+        public static Live of(Schema schema, FileLayer file) {
+            return new Live(schema, file, List.of(), Presumptions.NONE, List.of(), 0);
+        }
+
+        /** The same content in other files. */
+        public Live with(FileLayer sameFile, List<Run> sameNotes) {
+            return new Live(schema, sameFile, sameNotes, presumed, renames, uploadedMillis);
+        }
+
+        public Live uploadedAt(long millis) {
+            return new Live(schema, file, notes, presumed, renames, millis);
+        }
+    }
+
+    /** There is no such table, or no longer. {@code settings} are those that it had, for a restore. */
+    public record Dropped(byte[] settings) implements Content {}
+
+    /** Null if there is no such table. */
+    public @Nullable Schema schema() {
+        return content instanceof Live live ? live.schema() : null;
+    }
+
+    public FileLayer file() {
+        return content instanceof Live live ? live.file() : FileLayer.EMPTY;
+    }
+
+    public List<Run> notes() {
+        return content instanceof Live live ? live.notes() : List.of();
+    }
+
+    public long uploadedMillis() {
+        return content instanceof Live live ? live.uploadedMillis() : 0;
+    }
+
+    public Presumptions presumed() {
+        return content instanceof Live live ? live.presumed() : Presumptions.NONE;
+    }
+
+    /** The revision at which this base was last folded, or 0. */
+    public long foldedAt() {
+        return past.stream()
+                .filter(earlier -> earlier.version() == version)
+                .mapToLong(Past::endRevision)
+                .max()
+                .orElse(0);
+    }
+
+    /** Every file that it names. */
+    public List<FileRef> files() {
+        List<FileRef> files = new ArrayList<>(file().files());
+        notes().forEach(run -> files.addAll(run.files()));
+        return files;
+    }
+
+    /** The uploads that wrote its data files. */
+    public List<Long> owners() {
+        return file().files().stream()
+                .map(file -> file.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.BASE
+                        ? stored.owner()
+                        : 0L)
+                .filter(owner -> owner != 0)
+                .distinct()
+                .toList();
+    }
+
+    /** The base of a table that is made empty at a version. */
+    public Base create(long atVersion, Schema columns) {
+        return new Base(atVersion, replacedAt, Live.empty(columns), past, oldestFrom(atVersion));
+    }
+
+    /**
+     * The base after an upload, a restore or a drop. It remembers {@code keep} earlier ones. An empty base needs nothing
+     * kept, so it displaces none.
+     */
+    public Base replace(long atVersion, long revision, Content next, int keep) {
+        List<Past> earlier = new ArrayList<>(past);
+        if (!file().files().isEmpty()) {
+            earlier.addFirst(new Past(version, owners(), revision));
+        }
+        long oldest = oldestFrom(atVersion);
+        while (earlier.stream().mapToLong(Past::version).distinct().count() > keep) {
+            long dropped = earlier.getLast().version();
+            earlier.removeIf(base -> base.version() == dropped);
+            oldest = earlier.isEmpty() ? atVersion : earlier.getLast().version();
+        }
+        return new Base(atVersion, atVersion, next, List.copyOf(earlier), oldest);
+    }
+
+    /** A name's history begins with its first base, which after a recovery is not at version 1. */
+    private long oldestFrom(long nextVersion) {
+        return version == 0 ? nextVersion : oldestVersion;
+    }
+
+    /** The same rows with adjacent differences or notes merged. Unchanged unless all the inputs are still there. */
+    public Base compact(List<Run> inputs, Run output) {
+        if (!(content instanceof Live live)) {
+            return this;
+        }
+        FileLayer file = file().withDifferences(Run.substitute(file().differences(), inputs, output));
+        return new Base(
+                version, replacedAt, live.with(file, Run.substitute(notes(), inputs, output)), past, oldestVersion);
+    }
+
+    /**
+     * The same rows after a fold at that revision. Unchanged unless its file is {@code input}, or that with more differences.
+     * This base's earlier versions still name the old files, so those stay while the history has them.
+     *
+     * @param stored where this base is
+     */
+    public Base fold(FileRef stored, FileLayer input, FileLayer output, long revision, long expiredBefore) {
+        FileLayer file = file().fold(input, output);
+        if (!(content instanceof Live live) || file.equals(file())) {
+            return this;
+        }
+        List<Past> earlier = new ArrayList<>(past);
+        earlier.removeIf(folded -> folded.version() == version && folded.endRevision() < expiredBefore);
+        earlier.addFirst(new Past(version, owners(), revision, stored));
+        return new Base(version, replacedAt, live.with(file, live.notes()), List.copyOf(earlier), oldestVersion);
+    }
+
+    /** The same base with files at other addresses. Notes move first, so that what copies need lies together. */
+    public Base move(UnaryOperator<FileRef> noteFiles, UnaryOperator<FileRef> dataFiles) {
+        if (!(content instanceof Live live)) {
+            return this;
+        }
+        List<Run> notes = live.notes().stream().map(run -> run.map(noteFiles)).toList();
+        Live moved = live.with(live.file().map(dataFiles), notes);
+        return new Base(version, replacedAt, moved, past, oldestVersion);
+    }
+
+    public FileRef encode() {
+        Encoder out = new Encoder().number(FORMAT_VERSION).number(version).number(replacedAt);
+        switch (content) {
+            case Dropped(byte[] settings) -> out.flag(false).bytes(settings);
+            case Live live -> {
+                live.schema().encode(out.flag(true));
+                live.file().encode(out);
+                live.presumed().encode(out.list(live.notes(), Run::encode));
+                out.list(live.renames(), (rename, to) -> to.text(rename.from()).text(rename.to()));
+                out.number(live.uploadedMillis());
+            }
+        }
+        out.list(past, Past::encode);
+        return FileRef.seal(out.number(oldestVersion));
+    }
+
+    public static Base decode(byte[] file) {
+        if (file[0] == 1) {
+            return decodeFormat1(new Decoder(file, 1));
+        }
+        int format = file[0] == 2 ? 2 : FORMAT_VERSION;
+        Decoder in = new Decoder(file).expectFormat(format, "a base");
+        return new Base(
+                in.number(),
+                in.number(),
+                in.flag()
+                        ? new Live(
+                                Schema.decode(in),
+                                format == 2 ? FileLayer.decodeFormat2(in) : FileLayer.decode(in),
+                                in.list(Run::decode),
+                                Presumptions.decode(in),
+                                in.list(from -> new Rename(from.text(), from.text())),
+                                in.number())
+                        : new Dropped(in.bytes()),
+                in.list(Past::decode),
+                in.number());
+    }
+
+    private static Base decodeFormat1(Decoder in) {
+        long version = in.number();
+        long replacedAt = in.number();
+        Schema schema = in.flag() ? Schema.decode(in) : null;
+        FileLayer file = FileLayer.keyed(FileSet.decode(in), false);
+        return new Base(
+                version,
+                replacedAt,
+                schema == null ? NONE.content() : Live.of(schema, file),
+                in.list(from -> new Past(
+                        from.number(),
+                        Stream.of(from.number()).filter(owner -> owner != 0).toList(),
+                        from.number())),
+                in.number());
+    }
+}

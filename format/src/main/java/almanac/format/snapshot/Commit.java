@@ -1,0 +1,71 @@
+package almanac.format.snapshot;
+
+import almanac.format.bytes.Decoder;
+import almanac.format.bytes.Encoder;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.FileSet;
+import almanac.format.keyed.Run;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What made a version.
+ *
+ * @param revision the pointer store had reached at least this revision before the commit; history expires by it
+ * @param tokens the ids of the tokens that wrote
+ * @param upload the upload or restore, or 0
+ * @param rows the rows of an upload's file
+ * @param fileChanges null unless that file was stored as a difference
+ * @param change the entries that edits wrote. Its files are kept only as long as the history reaches this commit
+ */
+public record Commit(
+        Kind kind,
+        long revision,
+        long wallMillis,
+        List<String> tokens,
+        long upload,
+        long rows,
+        @Nullable FileChanges fileChanges,
+        Run change) {
+    public static final Run NO_CHANGE = new Run(FileSet.EMPTY, FileSet.EMPTY, 0);
+
+    public enum Kind {
+        CREATE,
+        EDIT,
+        REPLACE,
+        RESTORE,
+        DROP,
+        RECOVER
+    }
+
+    public Commit(Kind kind, long revision, long wallMillis, List<String> tokens, long upload, long rows, Run change) {
+        this(kind, revision, wallMillis, tokens, upload, rows, null, change);
+    }
+
+    Commit map(UnaryOperator<FileRef> move) {
+        return new Commit(kind, revision, wallMillis, tokens, upload, rows, fileChanges, change.map(move));
+    }
+
+    void encode(Encoder out) {
+        out.number(kind.ordinal()).number(revision).number(wallMillis);
+        out.list(tokens, (token, to) -> to.text(token)).number(upload).number(rows);
+        out.flag(fileChanges != null);
+        if (fileChanges != null) {
+            out.number(fileChanges.added()).number(fileChanges.changed()).number(fileChanges.removed());
+        }
+        change.encode(out);
+    }
+
+    static Commit decode(Decoder in, int snapshotFormat) {
+        return new Commit(
+                Kind.values()[in.count()],
+                in.number(),
+                in.number(),
+                in.list(Decoder::text),
+                in.number(),
+                in.number(),
+                snapshotFormat > 1 && in.flag() ? new FileChanges(in.number(), in.number(), in.number()) : null,
+                Run.decode(in));
+    }
+}

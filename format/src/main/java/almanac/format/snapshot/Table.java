@@ -1,0 +1,70 @@
+package almanac.format.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.Run;
+import java.util.List;
+
+/** A snapshot together with its base. */
+public record Table(Snapshot snapshot, Base base) {
+    /** The stack of some runs, listed oldest first, on top of a file. */
+    public static List<Layer> layers(List<Run> edits, FileLayer file) {
+        List<Layer> layers = Run.layers(edits);
+        layers.addAll(file.layers());
+        return layers;
+    }
+
+    public long version() {
+        return snapshot.version();
+    }
+
+    public boolean exists() {
+        return base.schema() != null;
+    }
+
+    /** Only for a table that exists. */
+    public Schema schema() {
+        return requireNonNull(base.schema());
+    }
+
+    /**
+     * Whether its file's {@link FileLayer#rows} can be relied on. A merge of an earlier build may have counted erased rows,
+     * and left too low a number, even one below 0. Whatever reads the whole file then counts it anew.
+     */
+    public boolean isCountSure() {
+        return snapshot.purgedThrough() == 0 || base.file().differences().isEmpty();
+    }
+
+    public KeyHash hash() {
+        return new KeyHash(snapshot.seed());
+    }
+
+    /** The size of its data files and edits, which is what a copy holds. */
+    public long bytes() {
+        return base.file().bytes() + Run.bytes(snapshot.edits());
+    }
+
+    /** Every file that its snapshot or its base names. */
+    public List<FileRef> files() {
+        List<FileRef> all = snapshot.files();
+        all.addAll(base.files());
+        return all;
+    }
+
+    /** Its keyed files, newest first. The row files lie beneath them. */
+    public List<Layer> layers() {
+        return layers(snapshot.edits(), base.file());
+    }
+
+    /** About what its base takes on the heap. */
+    public long baseHeapBytes() {
+        Schema schema = base.schema();
+        return schema == null
+                ? 0
+                : 2L * snapshot.base().length() + 48L * schema.columns().size();
+    }
+}

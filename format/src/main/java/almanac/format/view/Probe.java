@@ -1,0 +1,219 @@
+package almanac.format.view;
+
+import almanac.format.bytes.Span;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.keyed.EntryBytes;
+import almanac.format.keyed.FileLayout;
+import almanac.format.keyed.Found;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.OpenLayer;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowHints;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lookup of some keys, going down a table's layers. Each layer gets only the keys that are still undecided, and goes
+ * over them in passes, so that the cache misses of different keys overlap.
+ */
+final class Probe {
+    private static final long UNDECIDED = -2;
+    private static final int FIRST_ROW_BYTES = 24;
+
+    /** What is loaded ahead for more keys than this has left the cache by their turn. */
+    private static final int KEYS_PER_PASS = 128;
+
+    private final Keys keys;
+    private final int maxBytes;
+    private final long[] spans;
+    private final Found found;
+
+    /** The undecided keys come first in these: their places among all, and their hashes. */
+    private final int[] open;
+
+    private final long[] hashes;
+    private int openCount;
+
+    /** For each key whose entry needs the file's row, the span of that entry. Null until there is one. */
+    private long @Nullable [] partial;
+
+    /** Stored only so that the compiler keeps the loads. */
+    @SuppressWarnings("unused")
+    private int loaded;
+
+    Probe(Keys keys, KeyHash hash, int maxBytes) {
+        this.keys = keys;
+        this.maxBytes = maxBytes;
+        openCount = keys.count();
+        open = new int[openCount];
+        hashes = new long[openCount];
+        spans = new long[openCount];
+        for (int index = 0; index < openCount; index++) {
+            open[index] = index;
+            hashes[index] = hash.of(keys.bytes(), keys.start(index), keys.length(index));
+            spans[index] = UNDECIDED;
+        }
+        found = new Found(FIRST_ROW_BYTES * openCount);
+    }
+
+    /** The layers of edits, then those of differences, each newest first. */
+    void runs(OpenLayer[] layers) {
+        long[] masks = FileLayout.filterMasks(hashes);
+        int[] candidates = new int[openCount];
+        long[] buckets = new long[Math.min(openCount, KEYS_PER_PASS)];
+        for (OpenLayer layer : layers) {
+            int count = layer.sift(hashes, masks, openCount, candidates);
+            if (count > 0 && search(layer, candidates, count, buckets)) {
+                dropDecided(candidates[0], masks);
+            }
+        }
+    }
+
+    void base(OpenLayer base) {
+        int[] all = new int[openCount];
+        for (int at = 0; at < openCount; at++) {
+            all[at] = at;
+        }
+        search(base, all, openCount, new long[Math.min(openCount, KEYS_PER_PASS)]);
+    }
+
+    void base(IndexedRows rows) {
+        IndexedRows.Search search = rows.new Search();
+        RowHints hints = rows.hints(Math.min(openCount, KEYS_PER_PASS));
+        for (int from = 0; from < openCount && found.size() <= maxBytes; from += KEYS_PER_PASS) {
+            int to = Math.min(openCount, from + KEYS_PER_PASS);
+            hints.load(hashes, from, to);
+            for (int at = from; at < to && found.size() <= maxBytes; at++) {
+                int index = open[at];
+                int start = keys.start(index);
+                int length = keys.ends()[index] - start;
+                int file = hints.file(at - from);
+                long row = file == RowHints.NONE
+                        ? Span.ABSENT
+                        : search.inGroup(file, hints.offset(at - from), keys.bytes(), start, length, found);
+                if (row == Span.ABSENT) {
+                    row = search.find(hashes[at], keys.bytes(), start, length, found);
+                }
+                takeFileRow(index, row);
+            }
+        }
+    }
+
+    /** Null if the rows hold too many bytes. */
+    @Nullable
+    Rows rows() {
+        if (found.size() > maxBytes) {
+            return null;
+        }
+        for (int index = 0; index < spans.length; index++) {
+            spans[index] = Math.max(spans[index], Span.ABSENT);
+        }
+        return new Rows(Arrays.copyOf(found.array(), found.size()), spans);
+    }
+
+    /** Looks for some of the undecided keys in a layer. Returns whether it had any. */
+    private boolean search(OpenLayer layer, int[] candidates, int count, long[] buckets) {
+        boolean any = false;
+        for (int from = 0; from < count && found.size() <= maxBytes; from += buckets.length) {
+            int some = Math.min(count - from, buckets.length);
+            loadBuckets(layer, candidates, from, some, buckets);
+            for (int one = 0; one < some && found.size() <= maxBytes; one++) {
+                int at = candidates[from + one];
+                if (layer.kind().isOfFile() || !hasEntry(open[at])) {
+                    long value = find(layer.fileFor(hashes[at]), buckets[one], at);
+                    if (value != Span.ABSENT) {
+                        take(open[at], layer.kind(), value);
+                        any = true;
+                    }
+                }
+            }
+        }
+        return any;
+    }
+
+    /** Finds the spans of some candidates' buckets, and loads them. */
+    private void loadBuckets(OpenLayer layer, int[] candidates, int from, int count, long[] buckets) {
+        if (count == 1) {
+            long hash = hashes[candidates[from]];
+            buckets[0] = layer.fileFor(hash).bucketSpan(hash);
+            return;
+        }
+        KeyedFile[] files = new KeyedFile[count];
+        for (int one = 0; one < count; one++) {
+            long hash = hashes[candidates[from + one]];
+            files[one] = layer.fileFor(hash);
+            buckets[one] = files[one].layout().indexSpan(hash, hash);
+        }
+        touch(files, buckets, 1);
+        for (int one = 0; one < count; one++) {
+            buckets[one] = files[one].bucketSpan(hashes[candidates[from + one]]);
+        }
+        touch(files, buckets, 0);
+        touch(files, buckets, 2);
+        touch(files, buckets, 1);
+    }
+
+    /** Loads the byte that lies so many halves into each span. The shorter this loop, the more misses are under way. */
+    private void touch(KeyedFile[] files, long[] buckets, int halves) {
+        int sum = 0;
+        for (int index = 0; index < files.length; index++) {
+            long span = buckets[index];
+            sum += KeyedFile.byteAt(files[index].bytes(), Span.start(span) + (Span.length(span) >> 1) * halves);
+        }
+        loaded += sum;
+    }
+
+    /** None before {@code from} has been decided. */
+    private void dropDecided(int from, long[] masks) {
+        int kept = from;
+        for (int at = from; at < openCount; at++) {
+            open[kept] = open[at];
+            hashes[kept] = hashes[at];
+            masks[kept] = masks[at];
+            kept += spans[open[at]] == UNDECIDED ? 1 : 0;
+        }
+        openCount = kept;
+    }
+
+    private boolean hasEntry(int index) {
+        return partial != null && partial[index] != 0;
+    }
+
+    private void take(int index, Layer.Kind kind, long value) {
+        int start = Span.start(value);
+        if (kind.deletes()) {
+            spans[index] = Span.ABSENT;
+        } else if (kind.isOfFile()) {
+            takeFileRow(index, value);
+        } else if (EntryBytes.isWhole(found.array(), start)) {
+            int cellsStart = EntryBytes.cellsAt(found.array(), start);
+            spans[index] = found.keep(Span.of(cellsStart, start + Span.length(value) - cellsStart));
+        } else {
+            partial = partial != null ? partial : new long[hashes.length];
+            partial[index] = found.keep(value);
+        }
+    }
+
+    private void takeFileRow(int index, long row) {
+        if (row == Span.ABSENT || partial == null || partial[index] == 0) {
+            spans[index] = row == Span.ABSENT ? row : found.keep(row);
+            return;
+        }
+        int rowEnd = Span.start(row) + Span.length(row);
+        byte[] bytes = found.reserve(rowEnd + Span.length(row) + Span.length(partial[index]));
+        int end = EntryBytes.overlay(bytes, Span.start(partial[index]), bytes, Span.start(row), rowEnd, bytes, rowEnd);
+        spans[index] = found.keep(Span.of(rowEnd, end - rowEnd));
+    }
+
+    private long find(KeyedFile file, long bucket, int at) {
+        int index = open[at];
+        int start = found.size();
+        int end = Math.addExact(start, Span.length(bucket));
+        byte[] bytes = found.reserve(end);
+        file.copyBucket(hashes[at], bucket, bytes, start);
+        return KeyedFile.search(bytes, start, end, keys.bytes(), keys.start(index), keys.length(index));
+    }
+}

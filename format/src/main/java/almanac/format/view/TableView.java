@@ -1,0 +1,143 @@
+package almanac.format.view;
+
+import almanac.format.bytes.CorruptFileException;
+import almanac.format.cells.KeyHash;
+import almanac.format.cells.KeyKind;
+import almanac.format.cells.Keys;
+import almanac.format.cells.Rows;
+import almanac.format.cells.Schema;
+import almanac.format.keyed.Layer;
+import almanac.format.keyed.OpenLayer;
+import almanac.format.rows.IndexedRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table at one version, merged on read. It is immutable, so any thread reads it without a lock. A read throws {@link
+ * CorruptFileException} if any byte that it would rest on is damaged.
+ */
+public final class TableView {
+    private final long version;
+    private final Supplier<Schema> schema;
+    private final KeyHash hash;
+    private final OpenLayer[] runs;
+    private final @Nullable OpenLayer base;
+    private final @Nullable IndexedRows rows;
+    private final boolean mapped;
+    private final @Nullable RangeFilter ranges;
+
+    /** The layers come newest first, and the row files, if there are any, lie beneath them. */
+    public TableView(long version, Schema schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
+        this(version, () -> schema, hash, layers, rows);
+    }
+
+    /** For columns that may have to be read again. */
+    public TableView(
+            long version, Supplier<Schema> schema, KeyHash hash, List<OpenLayer> layers, @Nullable IndexedRows rows) {
+        this(version, schema, hash, layers, rows, null);
+    }
+
+    private TableView(
+            long version,
+            Supplier<Schema> schema,
+            KeyHash hash,
+            List<OpenLayer> layers,
+            @Nullable IndexedRows rows,
+            @Nullable RangeFilter ranges) {
+        this.ranges = ranges;
+        this.version = version;
+        this.schema = schema;
+        this.hash = hash;
+        this.rows = rows;
+        base = !layers.isEmpty() && layers.getLast().kind() == Layer.Kind.BASE ? layers.getLast() : null;
+        runs = layers.subList(0, layers.size() - (base == null ? 0 : 1)).toArray(new OpenLayer[0]);
+        boolean anyMapped = rows != null;
+        for (OpenLayer layer : layers) {
+            anyMapped |= layer.files()[0].bytes().isMapped();
+        }
+        mapped = anyMapped;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public Schema schema() {
+        return schema.get();
+    }
+
+    /** Whether a read may have to wait for the disk. */
+    public boolean isMapped() {
+        return mapped;
+    }
+
+    public KeyHash hash() {
+        return hash;
+    }
+
+    /** Its keyed files. */
+    public List<OpenLayer> layers() {
+        List<OpenLayer> layers = new ArrayList<>(Arrays.asList(runs));
+        if (base != null) {
+            layers.add(base);
+        }
+        return layers;
+    }
+
+    public @Nullable IndexedRows rows() {
+        return rows;
+    }
+
+    /** The same without so many of its newest layers. */
+    public TableView below(int layers) {
+        List<OpenLayer> all = layers();
+        return new TableView(version, schema, hash, all.subList(layers, all.size()), rows);
+    }
+
+    /** Finds the rows of as many of the first keys as hold about so many bytes, and of one at least. */
+    public Rows lookupFirst(Keys keys, int maxBytes) {
+        for (int count = keys.count(); ; count = Math.max(1, count / 4)) {
+            Rows found = lookup(keys.first(count), count <= 1 ? Integer.MAX_VALUE : maxBytes);
+            if (found != null) {
+                return found;
+            }
+        }
+    }
+
+    public @Nullable RangeFilter ranges() {
+        return ranges;
+    }
+
+    /** The filter has all of its ranges. Without one, a lookup of an address tries every length. */
+    public TableView withRanges(RangeFilter filter) {
+        return new TableView(version, schema, hash, layers(), rows, filter);
+    }
+
+    /** As {@link #lookup}, for keys as users write them. */
+    public @Nullable Rows find(Keys keys, int maxBytes) {
+        KeyKind kind = schema().kind();
+        if (kind == null) {
+            return lookup(keys, maxBytes);
+        }
+        return kind.match() == KeyKind.Match.CIDR
+                ? new RangeLookup(this, keys).run(maxBytes)
+                : lookup(kind.stored(keys), maxBytes);
+    }
+
+    /** Finds the rows of stored keys, or returns null if they hold more than {@code maxBytes}. */
+    public @Nullable Rows lookup(Keys keys, int maxBytes) {
+        Probe probe = new Probe(keys, hash, maxBytes);
+        if (runs.length > 0) {
+            probe.runs(runs);
+        }
+        if (base != null) {
+            probe.base(base);
+        } else if (rows != null) {
+            probe.base(rows);
+        }
+        return probe.rows();
+    }
+}

@@ -1,0 +1,224 @@
+package almanac.readers.csv;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.core.Problem;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines that database tools print among the rows: the header again in each shard, dashes under it, and a count of
+ * rows. They are skipped where they can't well be rows, and refused where they can. Quotes make any of them a row.
+ */
+final class ReportLines {
+    static final String CURE =
+            " To leave out such lines, pass report_lines=skip. If it is a row, pass report_lines=keep.";
+
+    /** What Windows PowerShell writes above a header. */
+    static final String TYPE_LINE = "#TYPE [\\w.+`]+";
+
+    /** What Excel takes above a header. Its group is the separator. */
+    static final String HINT_LINE = "(?i:sep)=([^\\p{Alnum}\"\r\n\\x00\\x80-\\xff])[,;\t| ]*";
+
+    /**
+     * How that line starts in a part of a file that had none. Any release takes the separator from it, but it is no sign
+     * that a later one tops a shard.
+     */
+    static final String ADDED_HINT = "sEp=";
+
+    private static final Pattern FOOTER = Pattern.compile("\\s*(\\(\\d+ (rows?|row\\(s\\))( affected)?\\)"
+            + "|(\\d+|no) rows? (selected\\.?|in set \\(.*\\))|Completion time: \\d{4}-[^\\s\"]+|" + TYPE_LINE
+            + ")\\s*");
+    private static final int LONGEST_FOOTER = 120;
+    private static final byte[] MARK = "\uFEFF".getBytes(UTF_8);
+
+    private static final byte MARK_START = (byte) 0xef;
+    private static final Pattern HINT = Pattern.compile(HINT_LINE);
+    private static final int HINT_START = (int) Words.get(Arrays.copyOf("sep=".getBytes(UTF_8), Long.BYTES), 0);
+    private static final int LOWER_CASE = 0x202020;
+
+    private final byte[] header;
+    private final byte[] underline;
+    private final String headerEnd;
+    /** The header's names could be a row's values, and their quotes prove nothing. */
+    private final boolean headerInDoubt;
+    /** An export sets such a row apart from its header by ending it with CRLF. */
+    private final boolean likeExport;
+
+    private final boolean skips;
+    /** The file began with a {@code sep=} line, so a shard of it may too. */
+    private final boolean hasHint;
+
+    private final boolean skipsHints;
+    private final boolean keeps;
+    private final long headerStart;
+    private final long headerMask;
+
+    /** {@code underline} is empty if there is none. {@code skip} is the client's choice, if it made one. */
+    ReportLines(TopRow header, List<String> names, String underline, boolean hasHint, @Nullable Boolean skip) {
+        this.hasHint = hasHint;
+        this.header = header.content().getBytes(UTF_8);
+        headerEnd = header.text().length() == this.header.length + 2 ? "\r\n" : "\n";
+        this.underline = underline.getBytes(UTF_8);
+        keeps = Boolean.FALSE.equals(skip);
+        skipsHints = Boolean.TRUE.equals(skip);
+        skips = skip != null ? skip : names.size() > 1 || !underline.isEmpty();
+        headerInDoubt = skip == null && CsvExport.quotesAll(names);
+        likeExport = headerInDoubt
+                && headerEnd.equals("\n")
+                && Arrays.equals(this.header, CsvExport.line(names, (byte) ',').array());
+        headerStart = Words.get(Arrays.copyOf(this.header, Long.BYTES), 0);
+        // With an underline, every row is looked at.
+        headerMask = !underline.isEmpty()
+                ? 0
+                : -1L >>> (Byte.SIZE * (Long.BYTES - Math.min(Long.BYTES, this.header.length)));
+    }
+
+    /** Whether the row just below the header underlines it. Throws if that is in doubt. */
+    static boolean underlines(TopRow row, List<Cell> names, byte separator, @Nullable Boolean skip, boolean trimmed) {
+        String marks = row.content().replace(Character.toString(separator), "");
+        if (Boolean.FALSE.equals(skip)
+                || !marks.matches("[-=+ ]*")
+                || !(marks.contains("--") || marks.contains("=="))) {
+            return false;
+        }
+        List<Cell> cells = row.cells(separator);
+        if (skip != null || cells.size() < names.size()) {
+            return true;
+        }
+        boolean matchesNames = IntStream.range(0, names.size()).allMatch(column -> {
+            int excess =
+                    cells.get(column).text().length() - names.get(column).text().length();
+            return excess == 0 || (trimmed && excess > 0);
+        });
+        if (matchesNames) {
+            return cells.stream().anyMatch(cell -> cell.text().length() > 1);
+        }
+        if (cells.stream().allMatch(cell -> cell.text().length() > 2)) {
+            throw row.fault("the dashes look like a line under the header." + CURE);
+        }
+        return false;
+    }
+
+    /** Whether a row that starts with this cell, unquoted, might be taken for an underline, a count or a shard's top. */
+    static boolean mayStartWith(byte[] cell) {
+        if (cell.length == 0) {
+            return false;
+        }
+        byte last = cell[cell.length - 1];
+        boolean likeFooter =
+                cell.length > 6 && (last == ')' || last == '.' || last == 'd' || cell[0] == 'C' || cell[0] == '#');
+        return startsWith(cell, 0, cell.length, MARK)
+                || startsLikeHint(Words.get(Arrays.copyOf(cell, Long.BYTES), 0))
+                || isMarks(cell)
+                || (likeFooter && isFooter(Slice.of(cell)));
+    }
+
+    private static boolean isMarks(byte[] cell) {
+        for (byte next : cell) {
+            if (next != '-' && next != '=' && next != '+' && next != ' ') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static boolean isFooter(Slice line) {
+        return line.length() <= LONGEST_FOOTER && FOOTER.matcher(line.latin1()).matches();
+    }
+
+    /** A {@code sep=} line, the header and its underline, or else a blank line, so that the next row is not taken for one. */
+    String top(byte separator) {
+        String hint = (hasHint ? "sep=" : ADDED_HINT) + (char) separator + "\n";
+        return hint + new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
+    }
+
+    /** Whether they are left out, rather than refused or kept. */
+    boolean skips() {
+        return skips;
+    }
+
+    /** Whether a line that {@link #isAt} found is left out, rather than refused. */
+    boolean skipsRepeats() {
+        return skips && !headerInDoubt;
+    }
+
+    /** Whether the record starts with a byte-order mark that can't be taken for its text. */
+    boolean isMarkAt(byte[] text, int at, int end) {
+        return !keeps && startsWith(text, at, end, MARK);
+    }
+
+    /** Whether such a mark is all that its line has before {@code at}, so that a quote there opens a shard's header. */
+    boolean isJustBehindMark(byte[] text, int lineStart, int at) {
+        int mark = at - MARK.length;
+        return mark >= lineStart
+                && isMarkAt(text, mark, at)
+                && (mark == lineStart || RecordCutter.isLineBreak(text[mark - 1]));
+    }
+
+    /** Rules out most rows by their first eight bytes. */
+    boolean mayStartAt(byte[] text, int at) {
+        long start = Words.get(text, at);
+        return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || startsLikeHint(start);
+    }
+
+    /** Whether the record at {@code at} is the header or its underline again. */
+    boolean isAt(byte[] text, int at, int end) {
+        int unmarked = afterMark(text, at, end);
+        return (!keeps
+                        && isLine(text, unmarked, end, header)
+                        && !(likeExport && text[unmarked + header.length] == '\r'))
+                || (underline.length > 0 && isLine(text, at, end, underline));
+    }
+
+    /** Whether the record at {@code at} is a shard's {@code sep=} line. Throws unless the client chose to skip such lines. */
+    boolean skipsHintAt(byte[] text, int at, int end, byte separator, int line) {
+        int from = afterMark(text, at, end);
+        if (keeps || !hasHint || !startsLikeHint(Words.get(text, from))) {
+            return false;
+        }
+        int to = from;
+        while (to < end && !RecordCutter.isLineBreak(text[to])) {
+            to++;
+        }
+        boolean found =
+                HINT.matcher(new Slice(text, from, to).latin1()).matches() && text[from + "sep=".length()] == separator;
+        if (found && !skipsHints) {
+            throw new CsvFault(line, "the row names the separator, as in files that were joined." + CURE);
+        }
+        return found;
+    }
+
+    private static boolean startsLikeHint(long start) {
+        return ((int) start | LOWER_CASE) == HINT_START;
+    }
+
+    static int afterMark(byte[] text, int at, int end) {
+        return startsWith(text, at, end, MARK) ? at + MARK.length : at;
+    }
+
+    /** In a single column a count looks like any row, but for being the last. The fault counts from the file's end. */
+    void refuseFooter(Slice tail) {
+        List<String> lines = tail.latin1().lines().toList();
+        int last = lines.size() - 1;
+        while (last > 0 && lines.get(last).isBlank()) {
+            last--;
+        }
+        if (!skips && !keeps && last > 0 && isFooter(Slice.of(lines.get(last).getBytes(ISO_8859_1)))) {
+            throw new CsvFault(
+                    last - lines.size(), Problem.quote(lines.get(last)) + " looks like a report's last line." + CURE);
+        }
+    }
+
+    private static boolean isLine(byte[] text, int at, int end, byte[] line) {
+        return startsWith(text, at, end, line) && RecordCutter.isLineBreak(text[at + line.length]);
+    }
+
+    private static boolean startsWith(byte[] text, int at, int end, byte[] start) {
+        return at + start.length <= end && Arrays.equals(text, at, at + start.length, start, 0, start.length);
+    }
+}

@@ -1,0 +1,23 @@
+package almanac.readers.csv;
+
+/** The rows of one chunk of a file, in any format. Methods throw {@link CsvFault}. Parquet's lines are its rows. */
+public interface RowSource {
+    /** Moves to the next row, or returns false at the chunk's end. */
+    boolean next();
+
+    /** Those of the whole chunk, once it has ended. */
+    int lines();
+
+    int linesBeforeRow();
+
+    /** No less than {@link #write} needs. */
+    int roomNeeded();
+
+    /** Writes the row's record and returns the position after it. */
+    int write(byte[] target, int position);
+
+    /** A shortcut that may write the next rows at once, one for each line that it adds to {@link #lines}. */
+    default int writePlain(byte[] target, int position, int limit) {
+        return position;
+    }
+}

@@ -1,0 +1,132 @@
+package almanac.readers.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import almanac.engine.core.Limits;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+
+/** Gathers the text of one row's values, for files that don't hold it in place. Methods throw {@link CsvFault} for line 0. */
+public final class RowText {
+    private static final int LONGEST_NUMBER_BYTES = 20;
+
+    private final Places places;
+    private final int[] starts;
+    private final int[] lengths;
+    private final RecordWriter writer;
+    private byte[] text = new byte[256];
+    private int size;
+    private int valueStart;
+
+    public RowText(Places places) {
+        this.places = places;
+        starts = new int[places.names().size()];
+        lengths = new int[starts.length];
+        writer = new RecordWriter(places, starts, lengths);
+    }
+
+    /** Starts a row whose values are all empty. */
+    public void clear() {
+        size = 0;
+        valueStart = 0;
+        Arrays.fill(starts, 0);
+        Arrays.fill(lengths, 0);
+    }
+
+    /** What was appended since the last value is that of this column. */
+    public void endValue(int column) {
+        starts[column] = valueStart;
+        lengths[column] = size - valueStart;
+        valueStart = size;
+    }
+
+    public void append(ByteBuffer bytes) {
+        int length = bytes.remaining();
+        reserve(length);
+        bytes.get(bytes.position(), text, size, length);
+        size += length;
+    }
+
+    public void append(String value) {
+        append(ByteBuffer.wrap(value.getBytes(UTF_8)));
+    }
+
+    public void append(char[] chars, int from, int length) {
+        reserve(length);
+        int all = 0;
+        for (int at = 0; at < length; at++) {
+            all |= chars[from + at];
+            text[size + at] = (byte) chars[from + at];
+        }
+        if (all < 0x80) {
+            size += length;
+            return;
+        }
+        try {
+            append(UTF_8.newEncoder().encode(CharBuffer.wrap(chars, from, length)));
+        } catch (CharacterCodingException _) {
+            throw new CsvFault(0, "a value has half of a surrogate pair, which is not text. Mend it.");
+        }
+    }
+
+    public void append(long number) {
+        reserve(LONGEST_NUMBER_BYTES);
+        int at = size + LONGEST_NUMBER_BYTES;
+        long rest = number;
+        do {
+            text[--at] = (byte) ('0' + Math.abs(rest % 10));
+            rest /= 10;
+        } while (rest != 0);
+        if (number < 0) {
+            text[--at] = '-';
+        }
+        int length = size + LONGEST_NUMBER_BYTES - at;
+        System.arraycopy(text, at, text, size, length);
+        size += length;
+    }
+
+    /** Checks the whole row, which may then be written. */
+    public void finish() {
+        int all = 0;
+        for (int at = 0; at < size; at++) {
+            all |= text[at];
+        }
+        for (int column = 0; all < 0 && column < starts.length; column++) {
+            checkText(column);
+        }
+        String flaw = writer.measure(text);
+        if (flaw != null) {
+            throw new CsvFault(0, flaw);
+        }
+    }
+
+    public int roomNeeded() {
+        return writer.roomNeeded();
+    }
+
+    public int write(byte[] target, int position) {
+        return writer.write(text, target, position);
+    }
+
+    private void checkText(int column) {
+        try {
+            UTF_8.newDecoder().decode(ByteBuffer.wrap(text, starts[column], lengths[column]));
+        } catch (CharacterCodingException _) {
+            throw new CsvFault(
+                    0,
+                    "column \"" + places.names().get(column)
+                            + "\" holds bytes that are not UTF-8 text. Write binary values as hex or Base64.");
+        }
+    }
+
+    private void reserve(int bytes) {
+        if (bytes > Limits.ROW_BYTES + LONGEST_NUMBER_BYTES - size) {
+            throw new CsvFault(0, "the row is over the limit of " + Limits.ROW_BYTES + " bytes. Shorten it.");
+        }
+        if (size + bytes + RecordWriter.PADDING_BYTES > text.length) {
+            text = Arrays.copyOf(text, 2 * (size + bytes) + RecordWriter.PADDING_BYTES);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package almanac.readers.csv;
+
+import almanac.engine.core.Problem;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * A header and the first rows below it, checked for signs that reading them as they stand would be wrong. Each sign is
+ * a pattern over several cells, so that no one odd value gets a file refused. Faults count lines from the file's start.
+ */
+final class Sample {
+    private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+    private static final Pattern QUOTED_AFTER_SPACE = Pattern.compile("(?s)[ \t]+\"[^\"]*\"[ \t]*");
+    private static final String TRIM =
+            " If they are padding, pass trim=true. If they belong to the values, pass trim=false.";
+
+    private record Row(TopRow source, List<Cell> cells) {}
+
+    private final TopRow header;
+    private final List<Cell> names;
+    /** Those that have a cell for each name. Others are refused later, or skipped. */
+    private final List<Row> rows;
+
+    Sample(TopRow header, List<Cell> names, List<TopRow> below, byte separator) {
+        this.header = header;
+        this.names = names;
+        rows = below.stream()
+                .map(row -> new Row(row, row.cells(separator)))
+                .filter(row -> row.cells().size() >= names.size() && !repeatsNames(row))
+                .toList();
+    }
+
+    private boolean repeatsNames(Row row) {
+        return IntStream.range(0, names.size())
+                .allMatch(at -> row.cells().get(at).text().equals(names.get(at).text()));
+    }
+
+    /** The first row of a list without a header would otherwise be lost. */
+    void refuseDataAsHeader() {
+        for (int column = 0; column < names.size(); column++) {
+            Cell name = names.get(column);
+            Cell.Kind kind = name.kind();
+            if (kind != null && isValue(column, kind)) {
+                throw header.fault(Problem.quote(name.text()) + " is " + kind.description
+                        + ", so this looks like a row and not a header. If the file has no header, name its columns,"
+                        + " as with columns=" + (names.size() == 1 ? "name" : "first,second,…")
+                        + ". If this is the header, pass skip_lines=" + (header.line() - 1) + ".");
+            }
+        }
+    }
+
+    private boolean isValue(int column, Cell.Kind kind) {
+        Cell name = names.get(column);
+        if (rows.isEmpty()) {
+            return !name.quoted() && column == 0 && !isSeries(column, kind);
+        }
+        Cell below = rows.getFirst().cells().get(column);
+        boolean setApart = name.quoted() && !below.quoted();
+        return (below.fits(kind) || (kind == Cell.Kind.ADDRESS && column == 0 && !name.quoted()))
+                && !setApart
+                && !isSeries(column, kind);
+    }
+
+    /** Years, dates and sizes do name columns, and so do the 0, 1, 2 of a data frame. */
+    private boolean isSeries(int column, Cell.Kind kind) {
+        if (kind != Cell.Kind.NUMBER && kind != Cell.Kind.DATE) {
+            return false;
+        }
+        boolean frame = names.size() > 1
+                && IntStream.range(0, names.size())
+                        .allMatch(at -> names.get(at).text().equals("" + at));
+        if (frame || column == 0) {
+            return frame;
+        }
+        return isYear(names.get(column).text())
+                || (names.getFirst().text().matches("(?s)\\D*")
+                        && names.stream().filter(name -> name.kind() == kind).count() > 1);
+    }
+
+    static boolean isYear(String name) {
+        return YEAR.matcher(name).matches();
+    }
+
+    /** A spreadsheet that took a file for one column saves each line in quotes. */
+    void refuseQuotedRows() {
+        if (names.size() > 1 || rows.isEmpty() || rows.getFirst().source().line() > header.nextLine()) {
+            return;
+        }
+        for (char separator : Separators.USUAL.toCharArray()) {
+            if (looksLikeHeader(names.getFirst().text(), separator)
+                    && all(0, cell -> cell.quoted() && cell.text().indexOf(separator) >= 0)) {
+                throw header.fault("each whole line is in quotes, which makes the file one column. Save it again"
+                        + " without them. If it does have one column, pass delimiter=comma.");
+            }
+        }
+    }
+
+    static boolean looksLikeHeader(String name, char separator) {
+        return name.indexOf(separator) > 0 && !name.contains(separator + " ");
+    }
+
+    /** Spaces that the header has too, or that keep quotes from counting. */
+    void refusePadding() {
+        for (Row row : rows) {
+            for (int column = 0; column < names.size(); column++) {
+                Cell cell = row.cells().get(column);
+                if (!cell.quoted() && QUOTED_AFTER_SPACE.matcher(cell.text()).matches()) {
+                    throw row.source()
+                            .fault("spaces come before the quotes of " + Problem.quote(cell.text()) + "." + TRIM);
+                }
+                if (cell.padded() && names.get(column).padded()) {
+                    throw paddingFault(row, column);
+                }
+            }
+        }
+    }
+
+    /** The columns that are padded throughout, or to one width. As keys, their cells would never be found. */
+    Map<Integer, CsvFault> paddedColumns() {
+        Map<Integer, CsvFault> padded = new HashMap<>();
+        for (int index = 0; rows.size() > 1 && index < names.size(); index++) {
+            int column = index;
+            int width = rows.getFirst().cells().get(column).text().length();
+            boolean fixedWidth =
+                    all(column, cell -> !cell.quoted() && cell.text().length() == width);
+            boolean oneSided = all(column, cell -> !cell.paddedBefore()) || all(column, cell -> !cell.paddedAfter());
+            if ((fixedWidth && oneSided) || all(column, Cell::paddedBefore) || all(column, Cell::paddedAfter)) {
+                rows.stream()
+                        .filter(row -> row.cells().get(column).padded())
+                        .findFirst()
+                        .ifPresent(row -> padded.put(column, paddingFault(row, column)));
+            }
+        }
+        return padded;
+    }
+
+    private CsvFault paddingFault(Row row, int column) {
+        return row.source()
+                .fault("the cells of column "
+                        + Problem.quote(names.get(column).text().strip()) + " have spaces around them, as in "
+                        + Problem.quote(row.cells().get(column).text()) + "." + TRIM);
+    }
+
+    private boolean all(int column, Predicate<Cell> test) {
+        return rows.stream().allMatch(row -> test.test(row.cells().get(column)));
+    }
+}

@@ -1,0 +1,44 @@
+package almanac.readers.csv;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+
+/** A range of an array that nobody changes. */
+public record Slice(byte[] array, int from, int to) {
+    static final Slice EMPTY = of(new byte[0]);
+
+    public static Slice of(byte[] array) {
+        return new Slice(array, 0, array.length);
+    }
+
+    public int length() {
+        return to - from;
+    }
+
+    /** A character for each byte. */
+    String latin1() {
+        return new String(array, from, length(), ISO_8859_1);
+    }
+
+    Slice followedBy(Slice next) {
+        if (length() == 0) {
+            return next;
+        }
+        byte[] both = Arrays.copyOfRange(array, from, to + next.length());
+        System.arraycopy(next.array, next.from, both, length(), next.length());
+        return of(both);
+    }
+
+    Slice last(int bytes) {
+        return new Slice(array, Math.max(from, to - bytes), to);
+    }
+
+    Slice first(int bytes) {
+        return new Slice(array, from, from + Math.min(bytes, length()));
+    }
+
+    Slice after(int bytes) {
+        return bytes == length() ? EMPTY : new Slice(array, from + bytes, to);
+    }
+}

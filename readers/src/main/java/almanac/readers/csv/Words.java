@@ -1,0 +1,48 @@
+package almanac.readers.csv;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Tests eight bytes at a time. A test sets the top bit of each byte that passes; only the lowest mark is exact. */
+final class Words {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long ONES = 0x0101010101010101L;
+    private static final long TOPS = 0x8080808080808080L;
+    static final long QUOTES = repeat((byte) '"');
+
+    private Words() {}
+
+    static long repeat(byte value) {
+        return ONES * value;
+    }
+
+    static long get(byte[] array, int position) {
+        return (long) LONGS.get(array, position);
+    }
+
+    static void set(byte[] array, int position, long word) {
+        LONGS.set(array, position, word);
+    }
+
+    static long matches(long word, long repeated) {
+        long difference = word ^ repeated;
+        return (difference - ONES) & ~difference & TOPS;
+    }
+
+    /** Marks the bytes up to CR, which include NUL, tab and LF. */
+    static long controls(long word) {
+        return (word - ONES * ('\r' + 1)) & ~word & TOPS;
+    }
+
+    /** An exact bit for each byte that is the separator, a quote, or one of the {@link #controls}. */
+    static int stops(long word, long separators) {
+        long low = word & ~TOPS;
+        long others = ((low ^ separators) + ~TOPS) & ((low ^ QUOTES) + ~TOPS) & (low + ONES * (0x80 - '\r' - 1));
+        return (int) ((~(others | word) & TOPS) * 0x0002040810204081L >>> 56);
+    }
+
+    static int firstMarked(long marks) {
+        return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+}

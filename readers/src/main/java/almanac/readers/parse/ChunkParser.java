@@ -1,0 +1,89 @@
+package almanac.readers.parse;
+
+import almanac.engine.port.LineNumbers;
+import almanac.engine.port.RowParser;
+import almanac.format.rows.RowFile;
+import almanac.readers.csv.RowReader;
+import almanac.readers.csv.RowSource;
+import almanac.readers.csv.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns chunks of a file into records, a frame's worth at a time. Each thread has its own, and uses its buffers again. */
+final class ChunkParser {
+    /** A chunk whose rows take more than one line this often has the lines of only its first rows. */
+    private static final int MAX_JUMPS = 1024;
+
+    private static final ThreadLocal<ChunkParser> PARSERS = ThreadLocal.withInitial(ChunkParser::new);
+
+    /** Its rows' lines are counted from the chunk's start. */
+    record Parsed<T>(RowParser.Chunk<T> chunk, int lines) {}
+
+    /** Reads whole rows from a text that it may change. */
+    interface TextRows {
+        RowSource of(byte[] text, int length);
+    }
+
+    private byte[] text = new byte[0];
+    private byte[] records = new byte[2 * RowFile.FRAME_BYTES];
+
+    static ChunkParser ofThread() {
+        return PARSERS.get();
+    }
+
+    <T> Parsed<T> parse(List<Slice> chunk, TextRows rows, RowParser.Handler<T> handler) {
+        int length = chunk.stream().mapToInt(Slice::length).sum();
+        if (text.length < length + RowReader.PADDING_BYTES) {
+            text = new byte[length + length / 8 + RowReader.PADDING_BYTES];
+        }
+        join(chunk, text);
+        return parse(rows.of(text, length), handler);
+    }
+
+    <T> Parsed<T> parse(RowSource reader, RowParser.Handler<T> handler) {
+        List<LineNumbers.Jump> jumps = new ArrayList<>();
+        int rowsWithLines = Integer.MAX_VALUE;
+        int rows = 0;
+        int handedOver = 0;
+        int position = 0;
+        for (int expectedLine = -1; reader.next(); expectedLine++) {
+            if (reader.linesBeforeRow() != expectedLine) {
+                expectedLine = reader.linesBeforeRow();
+                if (jumps.size() < MAX_JUMPS) {
+                    jumps.add(new LineNumbers.Jump(rows, expectedLine));
+                } else {
+                    rowsWithLines = Math.min(rowsWithLines, rows);
+                }
+            }
+            if (records.length - position < reader.roomNeeded()) {
+                records = Arrays.copyOf(records, RowFile.FRAME_BYTES + reader.roomNeeded());
+            }
+            position = reader.write(records, position);
+            rows++;
+            if (reader.lines() == expectedLine + 1) {
+                position = reader.writePlain(records, position, RowFile.FRAME_BYTES);
+                rows += reader.lines() - 1 - expectedLine;
+                expectedLine = reader.lines() - 1;
+            }
+            if (position >= RowFile.FRAME_BYTES) {
+                handler.accept(records, position, rows - handedOver);
+                handedOver = rows;
+                position = 0;
+            }
+        }
+        if (position > 0) {
+            handler.accept(records, position, rows - handedOver);
+        }
+        LineNumbers lines = new LineNumbers(jumps, Math.min(rows, rowsWithLines));
+        return new Parsed<>(new RowParser.Chunk<>(handler.finish(), rows, lines), reader.lines());
+    }
+
+    static void join(List<Slice> chunk, byte[] text) {
+        int position = 0;
+        for (Slice slice : chunk) {
+            System.arraycopy(slice.array(), slice.from(), text, position, slice.length());
+            position += slice.length();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package almanac.readers.parse;
+
+import almanac.engine.port.RowParser;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A parser's threads, in pools that don't queue behind each other. {@link TextMemory} bounds what is queued. */
+final class Lanes implements AutoCloseable {
+
+    /** All the work of small uploads. */
+    final ExecutorService quick;
+    /** The serial part of each large upload: unzipping, the digest and cutting. */
+    final ExecutorService reading;
+    /** Parsing and packing. */
+    final ExecutorService bulk;
+
+    /** Parsing and comparing. */
+    private final ExecutorService comparing;
+
+    final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(1, named("timer"));
+
+    final int threads;
+
+    Lanes(int threads, int comparingThreads, Function<String, ThreadFactory> yielding) {
+        this.threads = threads;
+        quick = pool(named("quick"), Math.max(2, threads / 4));
+        reading = pool(named("reading"), threads);
+        bulk = pool(yielding.apply("parse-bulk"), threads);
+        comparing = comparingThreads == threads ? bulk : pool(yielding.apply("parse-compare"), comparingThreads);
+        timer.setRemoveOnCancelPolicy(true);
+    }
+
+    /** For the next chunk of a large file. */
+    Executor bulkFor(Supplier<? extends RowParser.Handler<?>> handlers) {
+        return handlers.get().compares() ? comparing : bulk;
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        List.of(quick, reading, bulk, comparing).forEach(ExecutorService::shutdown);
+    }
+
+    private static ExecutorService pool(ThreadFactory factory, int threads) {
+        ThreadPoolExecutor pool =
+                new ThreadPoolExecutor(threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
+        // Only a closed pool rejects, and sources may still be closed after it.
+        pool.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    private static ThreadFactory named(String name) {
+        return Thread.ofPlatform().daemon().name("parse-" + name + "-", 1).factory();
+    }
+}

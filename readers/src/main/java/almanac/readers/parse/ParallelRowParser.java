@@ -1,0 +1,83 @@
+package almanac.readers.parse;
+
+import almanac.engine.admit.Leases;
+import almanac.engine.core.AlmanacException;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.FileFormat;
+import almanac.engine.port.Body;
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.RowParser;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
+
+/** Parses on many cores. Any thread may call it, no call blocks, and futures complete on its own threads. */
+public final class ParallelRowParser implements RowParser, AutoCloseable {
+    private final Lanes lanes;
+    private final TextMemory memory;
+    private final PageMemory pages;
+    private final Spools spools;
+
+    /**
+     * All uploads share {@code memoryBytes}. A Parquet file waits in a spool, and each of its row groups may take up to
+     * {@code pageBytes} of the workspace.
+     *
+     * @param yielding makes the threads of a name that give way to lookups and edits
+     */
+    public ParallelRowParser(
+            int threads,
+            int comparingThreads,
+            Function<String, ThreadFactory> yielding,
+            long memoryBytes,
+            long pageBytes,
+            Leases workspace,
+            Spools spools) {
+        pages = new PageMemory(pageBytes, workspace);
+        this.spools = spools;
+        lanes = new Lanes(threads, comparingThreads, yielding);
+        memory = new TextMemory(memoryBytes, threads);
+    }
+
+    @Override
+    public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes) {
+        try {
+            if (dialect.encoding().format() == FileFormat.CSV) {
+                return new CsvSource(body, dialect, part, lanes, memory).readHeader();
+            }
+            refuseCsvOptions(dialect);
+            ThreadedSource source = new ThreadedSource(body, dialect, part, lanes, memory);
+            return source.readHeader(
+                    dialect.encoding().format() == FileFormat.PARQUET
+                            ? new ParquetReader(source, spools, pages, quotaBytes, dialect.mostColumns())
+                            : new JsonLinesReader(source, dialect.layout().columns(), dialect.mostColumns()));
+        } catch (AlmanacException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** The text and pages that are in memory now, or whose rows have not been taken yet. */
+    public long heldBytes() {
+        return memory.heldBytes() + pages.heldBytes();
+    }
+
+    /** Work under way is abandoned. */
+    @Override
+    public void close() {
+        lanes.close();
+    }
+
+    /** An option that can't be followed is never passed over. */
+    private static void refuseCsvOptions(Dialect dialect) {
+        boolean isJson = dialect.encoding().format() == FileFormat.JSONL;
+        CsvLayout allowed =
+                new CsvLayout(isJson ? dialect.layout().columns() : null, null, null, null, null, null, null);
+        if (dialect.delimiter() != null
+                || !dialect.layout().equals(allowed)
+                || (!isJson && dialect.encoding().charset() != null)) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "Options that describe CSV, such as delimiter= and skip_lines=, don't apply to "
+                            + (isJson ? "JSON Lines, apart from columns= and charset=" : "Parquet")
+                            + ". Leave them out.");
+        }
+    }
+}

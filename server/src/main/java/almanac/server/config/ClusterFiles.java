@@ -1,0 +1,93 @@
+package almanac.server.config;
+
+import almanac.engine.core.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Reads and makes cluster.json, with errors meant for an operator. */
+public final class ClusterFiles {
+    private ClusterFiles() {}
+
+    /** One process on a host. */
+    public record Member(
+            String host, List<Role> roles, @Nullable String zone) {
+        public Member(String host, List<Role> roles) {
+            this(host, roles, null);
+        }
+
+        private String kind() {
+            return roles.size() == 1 ? roles.getFirst().label() : "node";
+        }
+    }
+
+    public static ClusterConfig read(Path file) {
+        if (!Files.isRegularFile(file)) {
+            throw new ClusterException("there is no file " + file + "; name the cluster's " + ClusterConfig.FILE);
+        }
+        try {
+            return ClusterConfig.read(file.toAbsolutePath().normalize());
+        } catch (IllegalArgumentException e) {
+            throw new ClusterException("can't use " + file + ": " + e.getMessage());
+        } catch (JacksonException e) {
+            String line =
+                    e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+            throw new ClusterException("can't read " + file + line + ": " + e.getOriginalMessage());
+        }
+    }
+
+    /** Writes the files of a cluster on separate machines. Nodes are named after their role, if they have just one. */
+    public static ClusterConfig create(Path dir, List<Member> members, int firstPort, Map<String, String> settings)
+            throws IOException {
+        Map<String, Ports> ports = new HashMap<>();
+        Map<String, Integer> numbers = new HashMap<>();
+        List<NodeConfig> nodes = new ArrayList<>();
+        for (Member member : members) {
+            String id = member.kind() + "-" + numbers.merge(member.kind(), 1, Integer::sum);
+            nodes.add(ports.computeIfAbsent(member.host(), host -> new Ports(host, firstPort))
+                    .assign(id, member.roles(), id)
+                    .in(member.zone(), null));
+        }
+        return create(dir, nodes, settings);
+    }
+
+    /** A node to add to a cluster. It takes no id whose folder is left from a node that was removed. */
+    public static NodeConfig next(ClusterConfig cluster, Member member, Set<String> retired) {
+        String id = IntStream.iterate(1, number -> number + 1)
+                .mapToObj(number -> member.kind() + "-" + number)
+                .filter(name ->
+                        cluster.nodes().stream().noneMatch(node -> node.id().equals(name)))
+                .filter(name -> !retired.contains(name)
+                        && Files.notExists(cluster.folder().resolve(name)))
+                .findFirst()
+                .orElseThrow();
+        return Ports.after(cluster.nodes(), member.host())
+                .assign(id, member.roles(), id)
+                .in(member.zone(), null);
+    }
+
+    public static ClusterConfig create(Path dir, List<NodeConfig> nodes, Map<String, String> settings)
+            throws IOException {
+        if (Files.exists(dir.resolve(ClusterConfig.FILE))) {
+            throw new ClusterException(dir + " already holds a cluster; choose another folder");
+        }
+        ClusterConfig config = new ClusterConfig(dir.toAbsolutePath().normalize(), nodes, settings);
+        config.requireEveryRole();
+        for (NodeConfig node : nodes) {
+            if (Files.exists(config.folderOf(node))) {
+                throw new ClusterException(config.folderOf(node) + " is left from another cluster. Bring back its "
+                        + ClusterConfig.FILE + ", remove it, or choose another folder");
+            }
+        }
+        config.write();
+        return config;
+    }
+}

@@ -1,0 +1,54 @@
+package almanac.server.node;
+
+import almanac.server.config.ClusterConfig;
+import almanac.server.config.ClusterException;
+import almanac.server.config.ClusterFiles;
+import almanac.server.config.NodeConfig;
+import almanac.server.config.Ports;
+import almanac.server.net.Addresses;
+import almanac.server.net.UnsafeNetworkException;
+import java.io.Closeable;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's process, as the command line starts it. Its arguments are the path of cluster.json and the node's id. */
+public final class NodeMain {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+
+    private NodeMain() {}
+
+    public static void main(String[] arguments) {
+        Addresses.shortenJavasCaches();
+        TimeSlices.shorten();
+        HeapGoal.follow();
+        try {
+            ClusterConfig cluster = ClusterFiles.read(Path.of(arguments[0]));
+            run(cluster, cluster.node(arguments[1]));
+        } catch (ClusterException | UnsafeNetworkException | UnmetNeedException e) {
+            System.err.println("almanac: " + e.getMessage());
+        } catch (Throwable e) {
+            LOG.error("The node could not start", e);
+        }
+        // Threads of a half-started node must not keep the process alive.
+        Runtime.getRuntime().halt(1);
+    }
+
+    private static void run(ClusterConfig cluster, NodeConfig node) throws Exception {
+        try (Closeable _ = NodeFolder.of(cluster, node).claim()) {
+            Ports.requireFree(node);
+            AutoCloseable running = RunningNode.start(cluster, node.id());
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> close(running), "node-shutdown"));
+            new CountDownLatch(1).await();
+        }
+    }
+
+    private static void close(AutoCloseable running) {
+        try {
+            running.close();
+        } catch (Exception e) {
+            LOG.warn("The node did not stop cleanly", e);
+        }
+    }
+}
