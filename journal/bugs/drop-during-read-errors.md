@@ -1,7 +1,7 @@
 # A drop or an overwrite during read errors gave up history and outcomes
 
-Names: erase-overwrite (fixed), errors-of-one-file (open)
-State: open
+Names: drop-during-read-errors, erase-overwrite, errors-of-one-file
+State: fixed
 
 ## Who found it
 
@@ -19,10 +19,19 @@ An object that had failed 60 rereads counted as corrupt, whatever else failed. T
 
 The rereads count only while the disk gives the folder's `identity` file, past the page cache, and start over whenever it doesn't. So a disk or a mount that is away, or a process out of descriptors, gives 503 for as long as that lasts. So does a lack of permission.
 
-## What stays open
+That left errors that hit only some files, on every replica, for over a minute, and then pass. No node can tell those from a bad sector, nor a lost disk from one that will be brought back. So a third model left the choice to the writer. A write that would give up a snapshot or a run of outcomes gets 503 `history_unreadable`, unless it has `abandon_history=true`.
 
-Errors that hit only some files, on every replica, for over a minute, and then pass. Until they pass, the node sees just what it sees of a bad sector. Never to call that a loss would leave a table on a bad sector that can be neither dropped nor replaced.
-To keep the unreadable snapshot aside would not end it either: the new table must take writes, and can't tell a retry from a new one while the outcomes can't be read.
+| Path that gave something up | Now |
+|---|---|
+| A drop, or an upload with `overwrite_edits=true` | Needs the option |
+| A second drop, any upload or a making of a dropped table | Needs the option |
+| A purge of a dropped table | `table_damaged`. Drop it with the option first |
+| A tenant's deletion | Goes on, since it gives up everything anyway |
+| A wipe that arrives after that deletion has ended | Gives up nothing |
+
+A drop or an overwrite that meets only lost rows or edits gives nothing up: the history still names them. It needs no option.
+
+The option travels with the caller, and is no part of the request's digest. As an upload's option it would have made the same key with the option another request. The code is not `unavailable`, which every node and client would retry for its whole deadline.
 
 ## Cost
 
@@ -30,4 +39,6 @@ One more small read each round, while any object is unreadable. If the only stor
 
 ## Tests
 
-In `ReadErrorsTest`, `diskThatReadsNothingProvesNoLoss` and `lackOfPermissionProvesNoLoss` fail without the fix. The second is skipped for a user who may read anything. `longErrorsOfOneFileThatPassWereNeverCalledALoss` is expected to fail.
+In `ReadErrorsTest`, `diskThatReadsNothingProvesNoLoss` and `lackOfPermissionProvesNoLoss` fail without the first fix. The second is skipped for a user who may read anything.
+In `DamagedTablesTest`, `noWriteGivesUpHistoryOrOutcomesUnasked`, `dropNeedsLeaveOnlyIfItGivesSomethingUp` and `lateWipeGivesUpNothingOfATenantThatIsNotBeingDeleted` fail without the second.
+They replace a test that wanted the store never to call such errors a loss, which it can't know.

@@ -242,6 +242,7 @@ final class Exchange {
         // Seconds won't empty a disk, nor bring a version that two copies have already waited for.
         if (last.code().equals("storage_full")
                 || last.code().equals("table_damaged")
+                || last.code().equals("history_unreadable")
                 || (last.code().equals("version_not_reached") && ++copiesBehind == 2)) {
             throw giveUp();
         }

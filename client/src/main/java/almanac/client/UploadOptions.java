@@ -65,6 +65,11 @@ public final class UploadOptions {
         return with("overwrite_edits", overwrite);
     }
 
+    /** As {@link WriteOptions#abandonHistory}, for an upload that overwrites a damaged table's edits, or makes a dropped one anew. */
+    public UploadOptions abandonHistory(boolean abandon) {
+        return new UploadOptions(query, write.abandonHistory(abandon));
+    }
+
     /** Who wins where the file has a new value for a place that an earlier edit holds. The default is the table's. */
     public UploadOptions onClash(OnClash choice) {
         return with("on_clash", choice);

@@ -6,11 +6,13 @@ import java.util.Map;
 /** A write's idempotency key and condition. Immutable: start from {@link #DEFAULT}. */
 public final class WriteOptions {
     /** No condition, and a fresh key for each call. */
-    public static final WriteOptions DEFAULT = new WriteOptions(Map.of());
+    public static final WriteOptions DEFAULT = new WriteOptions(Map.of(), false);
 
     private final Map<String, String> headers;
+    private final boolean abandonsHistory;
 
-    private WriteOptions(Map<String, String> headers) {
+    private WriteOptions(Map<String, String> headers, boolean abandonsHistory) {
+        this.abandonsHistory = abandonsHistory;
         this.headers = headers;
     }
 
@@ -29,14 +31,22 @@ public final class WriteOptions {
         return with("If-None-Match", "*");
     }
 
+    /**
+     * Lets a drop, or the making of a dropped table, give up history and outcomes that the store can't read. Without it such a
+     * write fails with {@code history_unreadable}. Earlier versions may then be gone, and a retried write may apply twice.
+     */
+    public WriteOptions abandonHistory(boolean abandon) {
+        return new WriteOptions(headers, abandon);
+    }
+
     private WriteOptions with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
         more.put(header, value);
-        return new WriteOptions(more);
+        return new WriteOptions(more, abandonsHistory);
     }
 
     Call applyTo(Call call) {
         headers.forEach(call::header);
-        return call;
+        return abandonsHistory ? call.option("abandon_history", true) : call;
     }
 }

@@ -2,6 +2,7 @@ package almanac.cli.table;
 
 import static java.util.Objects.requireNonNullElse;
 
+import almanac.cli.terminal.AbandonHistory;
 import almanac.cli.terminal.ClientCommand;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
@@ -67,11 +68,17 @@ public final class TableCommands {
         @Mixin
         IdempotencyKey idempotencyKey = new IdempotencyKey();
 
+        @Mixin
+        AbandonHistory abandonHistory = new AbandonHistory();
+
         @Override
         protected Exit run(Table table) {
             List<String> keyColumns = key.columns.isEmpty() ? List.of(columns.getFirst()) : key.columns;
             var made = table.create(
-                    keyColumns, requireNonNullElse(key.match, Match.EXACT), columns, idempotencyKey.options());
+                    keyColumns,
+                    requireNonNullElse(key.match, Match.EXACT),
+                    columns,
+                    idempotencyKey.options().abandonHistory(abandonHistory.isGiven));
             return saved(table.name() + " is ready", made);
         }
     }
@@ -140,9 +147,14 @@ public final class TableCommands {
         @Mixin
         IdempotencyKey idempotencyKey = new IdempotencyKey();
 
+        @Mixin
+        AbandonHistory abandonHistory = new AbandonHistory();
+
         @Override
         protected Exit run(Table table) {
-            return saved("Dropped " + table.name(), table.drop(idempotencyKey.options()));
+            return saved(
+                    "Dropped " + table.name(),
+                    table.drop(idempotencyKey.options().abandonHistory(abandonHistory.isGiven)));
         }
     }
 

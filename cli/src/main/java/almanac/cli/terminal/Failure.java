@@ -89,7 +89,7 @@ public final class Failure extends RuntimeException {
         ObjectNode error = Trees.of(failure.problem().json()).path("error") instanceof ObjectNode sent
                 ? sent
                 : JsonNodeFactory.instance.objectNode();
-        String message = failure.problem().message();
+        String message = failure.problem().message().replace(" abandon_history=true", " --abandon-history");
         if (failure instanceof OutcomeUnknownException unknown) {
             return leftOpen(error.put("message", message), unknown.idempotencyKey());
         }

@@ -1,5 +1,6 @@
 package almanac.cli.upload;
 
+import almanac.cli.terminal.AbandonHistory;
 import almanac.cli.terminal.KeyOptions;
 import almanac.client.OnClash;
 import almanac.client.UploadOptions;
@@ -53,6 +54,9 @@ final class FileOptions {
             description = "The file is the whole truth, and all earlier edits end. By default they stay.")
     @Nullable
     Boolean overwriteEdits;
+
+    @Mixin
+    AbandonHistory abandonHistory = new AbandonHistory();
 
     @Option(
             names = "--on-clash",
@@ -119,6 +123,7 @@ final class FileOptions {
         put(query, "delete_column", deleteColumn);
         put(query, "as_edits", asEdits ? "true" : null);
         put(query, "overwrite_edits", overwriteEdits);
+        put(query, "abandon_history", abandonHistory.isGiven ? "true" : null);
         put(query, "on_clash", onClash);
         put(query, "allow_shrink", allowShrink);
         put(query, "expect_rows", expectRows);

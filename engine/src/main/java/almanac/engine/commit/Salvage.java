@@ -2,6 +2,8 @@ package almanac.engine.commit;
 
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Pointer;
+import almanac.engine.core.ErrorCode;
+import almanac.engine.core.Request;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.SmallFile;
 import almanac.engine.protocol.Upload;
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commit that lets a damaged table be dropped or overwritten. It gives up the outcomes that are lost, and never a row
- * that can still be read. If the snapshot itself is lost, nothing can, so the table is dropped.
+ * that can still be read. If the snapshot itself is lost, nothing can, so the table is dropped and its history ends.
+ *
+ * <p>No node can tell a loss from read errors that will pass, or from a disk that will be brought back. So nothing is given up
+ * unless the writer has said so.
  */
 final class Salvage {
     private Salvage() {}
@@ -39,22 +44,48 @@ final class Salvage {
     }
 
     /**
-     * Whether the write may go on over a loss in a table that is dropped. Upkeep, an edit or a restore may not: a disk's errors can
-     * still pass, and the table then has its outcomes, and can be restored.
+     * Throws unless the write may go on over the loss.
+     *
+     * @param known as in {@link #draft}
      */
-    static boolean mayClearDropped(Operation operation, Pointer dropped, Catalog catalog) {
+    static void requireLeave(Operation operation, Damage.Loss loss, @Nullable Table known, Catalog catalog) {
+        Pointer pointer = loss.pointer().get();
+        if (deletesTenant(operation, pointer, catalog)) {
+            return;
+        }
+        Request request = pointer.exists() && !isAskedBy(operation) ? null : startingOver(operation, pointer);
+        if (request == null) {
+            throw Damage.error();
+        }
+        boolean givesUp = known == null || known.snapshot().outcomes().stream().anyMatch(loss::hits);
+        if (givesUp && !request.abandonsHistory()) {
+            throw ErrorCode.HISTORY_UNREADABLE.because(
+                    "The store can't read this table's history, or the outcomes of its"
+                            + " recent writes. Check the store's disks, and try again. If the files are lost for good, pass"
+                            + " abandon_history=true: earlier versions may then be gone, and a retried write may apply twice.");
+        }
+    }
+
+    /** That gives up all of its tables anyway. It closes a table's uploads before it can wipe it. */
+    private static boolean deletesTenant(Operation operation, Pointer pointer, Catalog catalog) {
+        if (operation instanceof Operation.CloseUpload close && !pointer.exists()) {
+            Tenant tenant = catalog.get(Tenant.FAMILY, close.upload().table().tenant());
+            return tenant != null && tenant.state() == Tenant.State.DELETING;
+        }
+        return operation instanceof Operation.Wipe wipe && catalog.holds(wipe.guard());
+    }
+
+    /** The request of a write that drops the table or makes it anew. Null for any other, such as upkeep, an edit or a restore. */
+    private static @Nullable Request startingOver(Operation operation, Pointer pointer) {
         return switch (operation) {
-            case Operation.OpenUpload(Upload upload, SmallFile _) -> makesAnew(upload);
-            case Operation.CommitUpload commit ->
-                makesAnew(commit.upload()) && commit.upload().base() >= dropped.version();
-            // The deletion of a tenant closes a table's uploads before it can wipe it.
-            case Operation.CloseUpload close -> {
-                Tenant tenant =
-                        catalog.get(Tenant.FAMILY, close.upload().table().tenant());
-                yield tenant != null && tenant.state() == Tenant.State.DELETING;
-            }
-            case Operation.CreateTable _, Operation.Purge _ -> true;
-            default -> false;
+            case Operation.DropTable drop -> drop.request();
+            case Operation.CreateTable create -> create.request();
+            case Operation.OpenUpload open
+            when makesAnew(open.upload()) -> open.upload().request();
+            case Operation.CommitUpload commit
+            when makesAnew(commit.upload()) && commit.upload().base() >= pointer.version() ->
+                commit.upload().request();
+            default -> null;
         };
     }
 

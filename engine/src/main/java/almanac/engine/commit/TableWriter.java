@@ -267,17 +267,12 @@ final class TableWriter {
         if (loss == null) {
             return false;
         }
-        if (!waiting.asksForSalvage()
-                && (loss.pointer().get().exists()
-                        || !Salvage.mayClearDropped(
-                                waiting.write().operation(), loss.pointer().get(), node.catalog()))) {
-            throw Damage.error();
-        }
         Table known = loss.table() == null
                         && state != null
                         && state.pointer().generation() == loss.pointer().generation()
                 ? state.table()
                 : loss.table();
+        Salvage.requireLeave(waiting.write().operation(), loss, known, node.catalog());
         Draft draft = Salvage.draft(
                 loss,
                 known,

@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isKeyOwn false if the client sent no key, and was given a random one that it can't send again
  * @param asSent the SHA-256 of its request as it was sent, if that has so much JSON that some node may be too small to read it
+ * @param abandonsHistory whether the write may give up history and outcomes that can't be read. It is no part of the request that
+ *     the key stands for, so a retry may add it
  */
-public record Caller(String token, String idempotencyKey, boolean isKeyOwn, byte @Nullable [] asSent) {
+public record Caller(
+        String token, String idempotencyKey, boolean isKeyOwn, byte @Nullable [] asSent, boolean abandonsHistory) {
     public Caller(String token, String idempotencyKey, boolean isKeyOwn) {
-        this(token, idempotencyKey, isKeyOwn, null);
+        this(token, idempotencyKey, isKeyOwn, null, false);
     }
 
     public Caller(String token, String idempotencyKey) {
@@ -25,6 +28,10 @@ public record Caller(String token, String idempotencyKey, boolean isKeyOwn, byte
     }
 
     public Caller sentAs(byte @Nullable [] digest) {
-        return new Caller(token, idempotencyKey, isKeyOwn, digest);
+        return new Caller(token, idempotencyKey, isKeyOwn, digest, abandonsHistory);
+    }
+
+    public Caller abandoningHistory(boolean abandons) {
+        return new Caller(token, idempotencyKey, isKeyOwn, asSent, abandons);
     }
 }

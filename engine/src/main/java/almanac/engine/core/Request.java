@@ -14,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  *     an {@link #unread} request is {@code asSent}, which is longer than any other
  * @param fingerprint the hash of it that earlier builds stored with an outcome
  * @param token the id of the writer's token
- * @param asSent as in {@link Caller}
+ * @param asSent as in {@link Caller}, like all that follow
  */
 public record Request(
         byte[] key,
         byte @Nullable [] digest,
         long fingerprint,
         String token,
-        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] asSent,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean abandonsHistory) {
     private static final int KEY_BYTES = 16;
     private static final int DIGEST_BYTES = 16;
 
@@ -35,7 +36,8 @@ public record Request(
                 Arrays.copyOf(Sha256.start().digest(asked), DIGEST_BYTES),
                 Cbor.fingerprintOf(asked),
                 caller.token(),
-                caller.asSent());
+                caller.asSent(),
+                caller.abandonsHistory());
     }
 
     /**
@@ -45,12 +47,12 @@ public record Request(
     public static Request of(Caller caller, Object content, Encoding encoding) {
         Request bare = of(caller, content);
         Request whole = of(caller, new WithFile(content, encoding.charset(), encoding.format()));
-        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent);
+        return new Request(bare.key, whole.digest, bare.fingerprint, bare.token, bare.asSent, bare.abandonsHistory);
     }
 
     /** For a request that its node can't read. Any node knows a retry of it by its bytes. */
     public static Request unread(Caller caller) {
-        return new Request(keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null);
+        return new Request(keyOf(caller), requireNonNull(caller.asSent()), 0, caller.token(), null, false);
     }
 
     public static boolean isOfUnread(byte @Nullable [] digest) {

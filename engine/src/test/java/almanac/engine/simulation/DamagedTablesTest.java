@@ -10,11 +10,15 @@ import almanac.engine.catalog.Ids;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.Caller;
+import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
+import almanac.engine.core.KeyChoice;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.lookup.Lookups;
 import almanac.engine.node.Node;
+import almanac.engine.port.Body;
+import almanac.engine.port.PointerStore;
 import almanac.engine.port.Troubles;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.Operation;
@@ -39,6 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The store loses a file of a table, and all nodes restart with empty disks, so that none remembers it. */
 class DamagedTablesTest {
     private static final TableName OTHER = new TableName("other", "stock");
+    private static final Caller CAREFUL = new Caller("", "mend");
+    private static final Caller ABANDONING = CAREFUL.abandoningHistory(true);
 
     enum Lost {
         SNAPSHOT,
@@ -51,7 +57,7 @@ class DamagedTablesTest {
     @EnumSource
     void damagedTableCanBeDroppedAndMadeAgain(Lost lost) {
         afterLosing(lost, scene -> {
-            assertThat(scene.drop()).isEqualTo(3);
+            assertThat(drop(scene, ABANDONING)).isEqualTo(3);
             assertThat(scene.replace("", file(1, "9")).version()).isEqualTo(4);
             assertSound(scene, "k0,9");
         });
@@ -65,7 +71,7 @@ class DamagedTablesTest {
                     .hasMessageContainingAll("table_damaged", "overwrite_edits=true");
             assertThat(version(scene)).isEqualTo(2);
 
-            scene.replace("overwrite_edits=true", file(1, "9"));
+            overwriteInParts(scene, ABANDONING);
             assertSound(scene, "k0,9");
         });
     }
@@ -74,7 +80,7 @@ class DamagedTablesTest {
     @EnumSource
     void damagedTableIsReplacedInOneRequest(Lost lost) {
         afterLosing(lost, scene -> {
-            scene.send(scene.upload(TABLE, "overwrite_edits=true", file(1, "9")));
+            upload(scene, ABANDONING, "overwrite_edits=true");
             assertSound(scene, "k0,9");
         });
     }
@@ -89,7 +95,7 @@ class DamagedTablesTest {
                 assertRefused(ErrorCode.TABLE_DAMAGED, () -> lookUp(scene, machine, 2));
             }
 
-            long version = scene.replace("overwrite_edits=true", file(1, "9")).version();
+            long version = overwriteInParts(scene, ABANDONING);
             assertThat(lookUp(scene, scene.front, version)).isEqualTo(version);
         });
     }
@@ -221,7 +227,7 @@ class DamagedTablesTest {
             merges.stop();
             restart(scene);
 
-            assertThat(scene.drop()).isEqualTo(snapshot.version() + 1);
+            assertThat(drop(scene, ABANDONING)).isEqualTo(snapshot.version() + 1);
         });
     }
 
@@ -283,6 +289,67 @@ class DamagedTablesTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "overwrite", "parts", "dropped, drop", "dropped, upload", "dropped, create"})
+    void noWriteGivesUpHistoryOrOutcomesUnasked(String write) {
+        Scene.largeForADay(scene -> {
+            scene.replace("", file(20, "1"));
+            Ask edit = scene.edit(TABLE, Edit.Op.PUT, "k0", "a=2");
+            long version = scene.send(edit);
+            if (write.startsWith("dropped")) {
+                scene.drop();
+            }
+            scene.outside.sleep(100);
+            scene.auditor.stop();
+            scene.cluster.machines.forEach(Machine::crash);
+            scene.cluster.objects.isUnreadable = true;
+            restart(scene);
+
+            assertThatThrownBy(() -> {
+                        switch (write) {
+                            case "overwrite" -> upload(scene, CAREFUL, "overwrite_edits=true");
+                            case "parts" -> overwriteInParts(scene, CAREFUL);
+                            case "dropped, upload" -> upload(scene, CAREFUL, "");
+                            case "dropped, create" ->
+                                scene.call(engine -> engine.tables()
+                                        .create(TABLE, CAREFUL, new KeyChoice(null, null), List.of("id")));
+                            default -> drop(scene, CAREFUL);
+                        }
+                    })
+                    .hasMessageContainingAll("history_unreadable", "abandon_history=true");
+            scene.cluster.objects.isUnreadable = false;
+
+            assertThat(scene.send(edit)).isEqualTo(version);
+            scene.restore(1);
+            assertThat(scene.rows()).hasSize(20).contains("k0,1");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void dropNeedsLeaveOnlyIfItGivesSomethingUp(Lost lost) {
+        afterLosing(lost, scene -> {
+            if (lost == Lost.SNAPSHOT || lost == Lost.OUTCOMES) {
+                assertRefused(ErrorCode.HISTORY_UNREADABLE, () -> drop(scene, CAREFUL));
+            } else {
+                assertThat(drop(scene, CAREFUL)).isEqualTo(3);
+            }
+
+            assertThat(drop(scene, ABANDONING)).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void lateWipeGivesUpNothingOfATenantThatIsNotBeingDeleted() {
+        afterLosing(Lost.OUTCOMES, scene -> {
+            Operation late = new Operation.Wipe(new PointerStore.Condition(Tenant.FAMILY.key(TABLE.tenant()), 1));
+
+            scene.outside.awaitDone(scene.front.serve(engine -> new Writes(engine.node()).send(TABLE, late)), 20_000);
+
+            assertRefused(ErrorCode.HISTORY_UNREADABLE, () -> drop(scene, CAREFUL));
+        });
+    }
+
     @Test
     void droppedTableWhoseSnapshotIsLostCanBeMadeAgain() {
         Scene.large(scene -> {
@@ -295,7 +362,8 @@ class DamagedTablesTest {
             scene.cluster.objects.lose(snapshot);
             restart(scene);
 
-            scene.replace("", file(1, "9"));
+            assertRefused(ErrorCode.HISTORY_UNREADABLE, () -> upload(scene, CAREFUL, ""));
+            upload(scene, ABANDONING, "");
             assertSound(scene, "k0,9");
         });
     }
@@ -324,6 +392,22 @@ class DamagedTablesTest {
             assertThat(scene.cluster.pointers.get(Tenant.FAMILY, TABLE.tenant()).state())
                     .isEqualTo(Tenant.State.DELETED);
         });
+    }
+
+    private static long drop(Scene scene, Caller caller) {
+        return scene.call(engine -> engine.tables().drop(TABLE, caller));
+    }
+
+    private static void upload(Scene scene, Caller caller, String query) {
+        Ask ask = scene.upload(TABLE, query, file(1, "9"));
+        Body body = ((Intent.Replace) ask.intent).parts().getFirst().body(scene.outside, 0, false);
+        scene.call(engine -> engine.builder().uploads().replace(TABLE, caller, ask.options(), body, Encoding.PLAIN));
+    }
+
+    private static long overwriteInParts(Scene scene, Caller caller) {
+        return scene.open(caller, scene.upload(TABLE, "overwrite_edits=true", file(1, "9")))
+                .finish()
+                .version();
     }
 
     /** What a builder sends once it has built the upload's file, here the table's own again. */

@@ -125,7 +125,7 @@ class ErasedBytesTest {
             scene.outside.sleep(MINUTES);
 
             assertThat(scene.cluster.objects.names("base/")).isNotEmpty().isEqualTo(kept);
-            scene.drop();
+            scene.abandon();
             awaitDone(scene);
         });
     }
@@ -147,7 +147,7 @@ class ErasedBytesTest {
             assertThat(scene.cluster.objects.names("base/")).containsAll(purged);
             assertThat(isDone(scene, TABLE)).isFalse();
 
-            scene.drop();
+            scene.abandon();
             awaitDone(scene);
             assertThat(scene.cluster.objects.names("base/")).doesNotContainAnyElementsOf(purged);
         });
@@ -638,7 +638,7 @@ class ErasedBytesTest {
                     was.defaultCopies(),
                     was.defaultOnClash());
             restartAll(scene);
-            scene.drop();
+            scene.abandon();
             assertThat(holding(scene, "secret")).isNotEmpty();
 
             purge(scene, "purge");

@@ -136,8 +136,10 @@ class FormerTablesTest {
             others.forEach(Machine::crash);
             others.forEach(Machine::start);
             scene.outside.sleep(3000);
-            long version =
-                    scene.replace("overwrite_edits=true", file(40, "new")).version();
+            Ask overwrite = scene.upload(TABLE, "overwrite_edits=true", file(40, "new"));
+            long version = scene.open(overwrite.caller.abandoningHistory(true), overwrite)
+                    .finish()
+                    .version();
             scene.reconnect(away);
 
             Keys all = Keys.of(IntStream.range(0, 40).mapToObj(row -> "k" + row).toList());

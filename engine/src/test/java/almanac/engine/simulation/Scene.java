@@ -200,6 +200,11 @@ final class Scene {
         return send(auditor.ask(ledger, new Intent.Drop()));
     }
 
+    /** Drops the table, whatever of its history can't be read. The auditor must have stopped. */
+    long abandon() {
+        return call(engine -> engine.tables().drop(TABLE, new Caller("", "abandon").abandoningHistory(true)));
+    }
+
     long restore(long version) {
         return send(auditor.ask(ledger, new Intent.Restore(version, null, null, false)));
     }
@@ -217,7 +222,11 @@ final class Scene {
     /** Opens an upload in parts. */
     OpenUpload open(String query, String... lines) {
         Ask ask = upload(TABLE, query, lines);
-        long id = call(engine -> engine.builder().parts().open(TABLE, ask.caller, ask.options()))
+        return open(ask.caller, ask);
+    }
+
+    OpenUpload open(Caller caller, Ask ask) {
+        long id = call(engine -> engine.builder().parts().open(TABLE, caller, ask.options()))
                 .upload();
         return () -> call(engine -> {
             PartUploads parts = engine.builder().parts();

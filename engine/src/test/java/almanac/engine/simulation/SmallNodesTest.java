@@ -63,8 +63,8 @@ class SmallNodesTest {
     void largerNodeKnowsTheRequestThatASmallOneCouldNotRead() {
         Scene.small(scene -> {
             FairnessTest.makeTables(scene);
-            Caller first = new Caller("", "unread", true, Sha256.of("the batch"));
-            Caller other = new Caller("", "unread", true, Sha256.of("another batch"));
+            Caller first = new Caller("", "unread").sentAs(Sha256.of("the batch"));
+            Caller other = new Caller("", "unread").sentAs(Sha256.of("another batch"));
             AlmanacException limit = NodeLimit.exceeded(1, "Split it.");
             AlmanacException refusal = scene.call(engine -> engine.tables().refuseUnread(TABLE, first, limit));
             assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_LARGE);

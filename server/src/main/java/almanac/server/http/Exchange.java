@@ -223,6 +223,10 @@ final class Exchange {
 
     /** Ask once any JSON of the request has been read, since a retry may be known by those bytes. Any thread. */
     Caller caller() {
+        return keyedCaller().abandoningHistory(options.flag(Route.ABANDON_HISTORY, false));
+    }
+
+    private Caller keyedCaller() {
         String key = request.getHeader(IDEMPOTENCY_KEY);
         if (key != null) {
             return new Caller(grant().token(), key).sentAs(asSent);

@@ -22,6 +22,7 @@ record Route(
         Function<Exchange, CompletableFuture<Reply>> handler) {
     static final String TENANT = "/v1/tenants/{tenant}";
     static final String TABLE = TENANT + "/tables/{table}";
+    static final String ABANDON_HISTORY = "abandon_history";
     static final String[] PAGING = {"limit", "cursor"};
 
     enum Place {

@@ -31,10 +31,12 @@ final class TableRoutes {
 
     List<Route> routes() {
         return List.of(
-                Route.of(HttpMethod.PUT, Route.TABLE, Route.Guard.WRITE, this::create),
+                Route.of(HttpMethod.PUT, Route.TABLE, Route.Guard.WRITE, this::create)
+                        .taking(Route.ABANDON_HISTORY),
                 Route.of(HttpMethod.GET, Route.TABLE, Route.Guard.READ, this::describe),
                 Route.of(HttpMethod.PATCH, Route.TABLE, Route.Guard.WRITE, this::configure),
-                Route.of(HttpMethod.DELETE, Route.TABLE, Route.Guard.WRITE, this::drop),
+                Route.of(HttpMethod.DELETE, Route.TABLE, Route.Guard.WRITE, this::drop)
+                        .taking(Route.ABANDON_HISTORY),
                 Route.of(HttpMethod.POST, Route.TABLE + "/purge", Route.Guard.WRITE, this::purge)
                         .atBuilder(),
                 Route.of(HttpMethod.GET, Route.TENANT + "/tables", Route.Guard.READ, this::list)

@@ -40,6 +40,7 @@ final class UploadRoutes {
         "base",
         "on_conflict",
         "overwrite_edits",
+        Route.ABANDON_HISTORY,
         "dry_run",
         "create",
         "duplicates",

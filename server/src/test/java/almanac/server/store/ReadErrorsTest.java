@@ -4,7 +4,6 @@ import static almanac.server.store.ObjectStoreContract.contentOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import almanac.reference.KnownBug;
 import almanac.server.config.ClusterConfig;
 import almanac.server.disk.Seal;
 import java.io.IOException;
@@ -20,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A drop or an overwrite gives up what the store calls corrupt. Here a folder stands for a file that fails every read. */
+/** What the store calls corrupt makes its table a damaged one. Here a folder stands for a file that fails every read. */
 class ReadErrorsTest {
     @TempDir
     Path folder;
@@ -105,8 +104,7 @@ class ReadErrorsTest {
     }
 
     @Test
-    @KnownBug("errors-of-one-file")
-    void longErrorsOfOneFileThatPassWereNeverCalledALoss() throws IOException {
+    void fileThatWasCalledCorruptIsReadOnceItsErrorsPass() throws IOException {
         byte[] sealed = Files.readAllBytes(object);
         failReads(object);
         Wire.Found meanwhile = foundAfter(200);
@@ -114,7 +112,7 @@ class ReadErrorsTest {
         Files.write(object, sealed);
 
         assertThat(found()).isEqualTo(Wire.Found.YES);
-        assertThat(meanwhile).isEqualTo(Wire.Found.UNREADABLE);
+        assertThat(meanwhile).isEqualTo(Wire.Found.CORRUPT);
     }
 
     private Catalog recover() throws IOException {
