@@ -24,6 +24,8 @@ const REMEDIES = [
   ["quote", "none", "Read quotes as plain text"],
   ["report_lines", "skip", "Leave such lines out"],
   ["report_lines", "keep", "Keep it as a row"],
+  ["trailing_comments", "skip", "It starts a comment"],
+  ["trailing_comments", "keep", "Keep it as text"],
 ];
 /** Options whose value only the user knows. */
 const QUESTIONS = [

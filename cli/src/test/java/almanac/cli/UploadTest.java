@@ -118,6 +118,24 @@ class UploadTest {
     }
 
     @Test
+    void skippedLinesHaveTheFilesOwnNumbersHoweverItIsSent() throws Exception {
+        String file =
+                "Notes\n\n" + FILE.replace("\nk60000,", "\n# half\nk60000,").replace("\nk70000,", "\nsku,note\nk70000,")
+                        + "(9 rows)\n";
+        for (String source : List.of("told.csv --part-size 1", "told.csv --part-size 1 --allow-shrink", "told.csv")) {
+            almanac.write("told.csv", file);
+            assertThat(almanac.ok("upload acme/told " + source + " --comment=# --trailing-comments skip")
+                            .out())
+                    .containsSubsequence(
+                            "Left out 4 lines:",
+                            "Line 1: above",
+                            "Line 120004: a comment",
+                            "Line 140005: the header",
+                            "Line 200006: an under");
+        }
+    }
+
+    @Test
     void anErrorInALatePartNamesTheFilesOwnLineAndChangesNothing() throws Exception {
         almanac.write("broken.csv", FILE.replace("\nk70000,", "\nk70000,extra,"));
         Result result =

@@ -90,7 +90,7 @@ public final class UploadOptions {
         return plus("rename", column + ":" + newName);
     }
 
-    /** For a merge: a row with {@code true} or {@code 1} in this column is taken out. The column is not stored. */
+    /** For a merge: a row with {@code true}, {@code t}, {@code yes}, {@code y} or {@code 1} in this column is taken out. A value that says neither yes nor no is refused. The column is not stored. */
     public UploadOptions deleteColumn(String column) {
         return with("delete_column", column);
     }
@@ -167,6 +167,11 @@ public final class UploadOptions {
     /** Whether a repeated header, dashes under it and a count of rows are left out, rather than being rows. */
     public UploadOptions skipReportLines(boolean skip) {
         return with("report_lines", skip ? "skip" : "keep");
+    }
+
+    /** Whether the comments' mark, after a space and outside quotes, starts a comment or is text. */
+    public UploadOptions skipTrailingComments(boolean skip) {
+        return with("trailing_comments", skip ? "skip" : "keep");
     }
 
     /** Sets an option by its name in the HTTP API. */

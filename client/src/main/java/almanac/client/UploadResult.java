@@ -37,6 +37,11 @@ public record UploadResult(JsonTree json) implements Reply {
         return count("previous_rows");
     }
 
+    /** Titles, comments and the like. None for a restore or an undo. */
+    public SkippedLines skippedLines() {
+        return SkippedLines.of(json.path("skipped_lines"));
+    }
+
     /** Several are joined as their cells are in a key. */
     public String keyColumn() {
         return Key.of(keyColumns());

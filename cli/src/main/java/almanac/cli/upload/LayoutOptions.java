@@ -35,6 +35,14 @@ final class LayoutOptions {
         query.put("comment", mark);
     }
 
+    @Option(
+            names = "--trailing-comments",
+            paramLabel = "skip|keep",
+            description = "Whether that mark, after a space and outside quotes, starts a comment or is text.")
+    void trailingComments(String choice) {
+        query.put("trailing_comments", choice);
+    }
+
     @Option(names = "--escape", paramLabel = "backslash", description = "The file writes a quote as \\\".")
     void escape(String choice) {
         query.put("escape", choice);

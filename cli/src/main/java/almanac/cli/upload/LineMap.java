@@ -9,8 +9,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Turns the server's "part 7, line 12" into a line of the user's own file. Thread-safe. */
 final class LineMap {
-    /** In every part, the header follows a {@code sep=} line. */
-    private static final int HEADER_LINE = 2;
+    private static final int HEADER_LINE = Header.LINES_ABOVE_IN_PART + 1;
 
     private static final Pattern LINE = Pattern.compile("line (\\d+)(?: of part (\\d+))?");
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.core.Limits;
 import almanac.engine.port.RowParser.Dialect;
+import almanac.engine.port.SkippedLines;
 import almanac.readers.csv.Header;
 import almanac.readers.csv.HeaderSearch;
 import almanac.readers.csv.RecordCutter;
@@ -28,7 +29,6 @@ final class Splitter implements AutoCloseable {
     private final int partBytes;
     private final int readBytes;
     private final Header header;
-    private final byte[] top;
     private final RecordCutter cutter;
     private int parts;
     private boolean finished;
@@ -49,9 +49,8 @@ final class Splitter implements AutoCloseable {
             found = search.add(read(), text.ended());
         }
         // The parts state their layout, so the server will have no doubt about them.
-        var _ = found.namesFor(tableColumns, 1);
+        var _ = found.namesFor(tableColumns);
         this.header = found;
-        this.top = found.topOfPart().getBytes(UTF_8);
         this.cutter = new RecordCutter(found);
         cutter.add(search.rest(), text.ended());
     }
@@ -68,16 +67,21 @@ final class Splitter implements AutoCloseable {
         // An endless row goes to the server as it is, to be refused there with its line.
         finished = text.ended() || cutter.overflowed();
         List<Slice> rows = finished ? cutter.takeAll() : cutter.take();
-        return rows.isEmpty() && parts > 0 ? null : new Part(++parts, top, rows);
+        return rows.isEmpty() && parts > 0 ? null : new Part(++parts, top(cutter.takeComments()), rows);
     }
 
     LineMap lineMap() {
-        return new LineMap(header, Part.countLines(List.of(Slice.of(top))));
+        return new LineMap(header, Part.countLines(List.of(Slice.of(top(SkippedLines.NONE)))));
     }
 
     /** Bytes of text for each byte of the source so far, which gzip and UTF-16 change. Any thread may ask. */
     double expansion() {
         return expansion;
+    }
+
+    private byte[] top(SkippedLines comments) {
+        return header.topOfPart(parts == 1 ? header.above().plus(comments) : comments)
+                .getBytes(UTF_8);
     }
 
     private Slice read() throws IOException {

@@ -5,19 +5,48 @@ import static almanac.cli.terminal.Text.number;
 
 import almanac.cli.terminal.Text;
 import almanac.client.Match;
+import almanac.client.SkippedLines;
 import almanac.client.TableName;
 import almanac.client.UploadResult;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 
 /** Tells people what an upload did, and what they can do about it. */
 final class Summary {
     private Summary() {}
 
     static String of(TableName table, UploadResult result, long tookNanos) {
-        if (result.mode().equals("edits")) {
-            return ofEdits(table, result);
+        String done = result.mode().equals("edits") ? ofEdits(table, result) : ofFile(table, result, tookNanos);
+        return result.skippedLines().count() == 0 ? done : done + "\n" + ofSkipped(result.skippedLines());
+    }
+
+    private static String ofSkipped(SkippedLines skipped) {
+        boolean severalFiles = skipped.first().stream().anyMatch(at -> at.part() > 1);
+        Map<String, StringJoiner> byReason = new LinkedHashMap<>();
+        for (SkippedLines.Line at : skipped.first()) {
+            byReason.computeIfAbsent(at.reason(), _ -> new StringJoiner(", "))
+                    .add(at.line() + (severalFiles ? " of file " + at.part() : ""));
         }
+        StringBuilder text = new StringBuilder("Left out " + count(skipped.count(), "line")
+                + (skipped.count() > skipped.first().size() ? ", among them:" : ":"));
+        byReason.forEach((reason, lines) -> text.append("\n  Line " + lines + ": " + explain(reason)));
+        return text.toString();
+    }
+
+    private static String explain(String reason) {
+        return switch (reason) {
+            case "title" -> "above the header.";
+            case "comment" -> "a comment.";
+            case "repeated_header" -> "the header again. If it is a row, pass --report-lines=keep.";
+            case "report" -> "an underline or a count of rows. If it is a row, pass --report-lines=keep.";
+            default -> Text.inert(reason) + ".";
+        };
+    }
+
+    private static String ofFile(TableName table, UploadResult result, long tookNanos) {
         List<String> lines = new ArrayList<>();
         lines.add("%s %s: %s%s, version %d, in %s."
                 .formatted(

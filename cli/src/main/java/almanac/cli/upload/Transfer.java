@@ -14,6 +14,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Problem;
 import almanac.engine.port.RowParser.Dialect;
 import almanac.readers.csv.CsvFault;
+import almanac.readers.csv.Header;
 import almanac.readers.options.CsvOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -105,9 +106,9 @@ final class Transfer implements InParts {
 
     private UploadOptions optionsOfParts(String idempotencyKey) {
         Map<String, String> ofParts = new TreeMap<>(query);
-        // The splitter applies these. Each part is then RFC 4180 in UTF-8, with a sep= line above its header.
-        ofParts.keySet().removeAll(List.of("charset", "columns", "comment", "escape", "quote"));
-        ofParts.put("skip_lines", "1");
+        // The splitter applies these. Each part is then RFC 4180 in UTF-8, with lines of its own above its header.
+        ofParts.keySet().removeAll(List.of("charset", "columns", "comment", "trailing_comments", "escape", "quote"));
+        ofParts.put("skip_lines", Integer.toString(Header.LINES_ABOVE_IN_PART));
         return options.toClient(ofParts, idempotencyKey);
     }
 

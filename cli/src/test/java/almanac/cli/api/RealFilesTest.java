@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,58 @@ class RealFilesTest extends ApiContract {
         http.put(upload + "/parts/1", "city,n\nBonn,y\n").ok();
         http.post(upload + "/commit", "{'parts':2}").ok();
         assertThat(rows()).containsExactly("Bonn,y", "Köln,x");
+    }
+
+    @Test
+    void everyWayInTellsTheSkippedLines() {
+        String file = "Prices\n\nsku,price\na,1\nsku,price\nb,%d\n";
+        JsonNode told = JsonMapper.shared().readTree("""
+                {"count": 2, "first": [
+                  {"part": 1, "line": 1, "reason": "title"}, {"part": 1, "line": 5, "reason": "repeated_header"}]}""");
+        int price = 0;
+        for (String way : List.of(
+                "replace?dry_run=true",
+                "replace",
+                "merge",
+                "replace?as_edits=true&base=",
+                "replace?as_edits=true&dry_run=true&base=")) {
+            String base =
+                    way.endsWith("=") ? http.get(table).ok().required("version").asString() : "";
+            Http keyed = http.with("Idempotency-Key", UUID.randomUUID().toString());
+            String sent = file.formatted(++price);
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(keyed.post(table + "/" + way + base, sent).ok().path("skipped_lines"))
+                        .as(way)
+                        .isEqualTo(told);
+            }
+        }
+        for (int unchanged = 0; unchanged < 2; unchanged++) {
+            assertThat(replace("", file.formatted(0)).ok().path("skipped_lines"))
+                    .isEqualTo(told);
+        }
+        String upload = table + "/uploads/"
+                + http.post(table + "/uploads", "").ok().required("upload").asString();
+        http.put(upload + "/parts/1", "sku,price\nc,3\n").ok();
+        http.put(upload + "/parts/2", file.formatted(0)).ok();
+        told.required("first").forEach(line -> ((ObjectNode) line).put("part", 2));
+        assertThat(http.post(upload + "/commit", "{'parts':2}").ok().path("skipped_lines"))
+                .isEqualTo(told);
+        assertThat(http.get(upload).ok().at("/result/skipped_lines")).isEqualTo(told);
+    }
+
+    @Test
+    void aMergeKnowsTheUsualSpellingsOfYesAndNoAndRefusesOthers() {
+        String merge = table + "/merge?delete_column=gone";
+        for (String marks : List.of("t/f", "Y/N", "yes/no", "1.0/0.0", " True/NULL", "1/\\N", "TRUE/")) {
+            replace("", "k,v\na,1\nb,2\n").ok();
+            http.post(merge, "k,v,gone\na,," + marks.replace("/", "\nb,3,") + "\n")
+                    .ok();
+            assertThat(rows()).as(marks).containsExactly("b,3");
+        }
+        Http.Reply unknown = http.post(merge, "k,v,gone\nc,4,f\nb,,D\n");
+        unknown.fails(400, "invalid_file");
+        assertThat(unknown.text()).contains("'b' has 'D'");
+        assertThat(rows()).containsExactly("b,3");
     }
 
     @Test

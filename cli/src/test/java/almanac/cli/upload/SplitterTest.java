@@ -12,6 +12,7 @@ import almanac.engine.port.RowParser.Dialect;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Slice;
 import almanac.readers.options.CsvOptions;
+import de.siegmar.fastcsv.reader.CommentStrategy;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
@@ -30,8 +31,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 class SplitterTest {
     private static final int PART_BYTES = 40_000;
-    private static final String TOP = "Price list\n\nsku;\"long\nnote\"\n";
-    private static final int TOP_LINES = 4;
+    private static final String TOP = "Price list\nMarch\n\nsku;\"long\nnote\"\n";
+    private static final int TOP_LINES = 5;
     private static final List<String> CELLS =
             List.of("plain", "5\" nail", "\"two\nlines\"", "\"a;b\r\n\"\"c\"\";\n\"", "\"\"", "größe", "\"\r\"");
 
@@ -48,14 +49,14 @@ class SplitterTest {
             for (Part part; (part = splitter.next()) != null; parts++) {
                 lines.count(part);
                 List<CsvRecord> records = parse(text(part));
-                assertThat(records.get(1).getFields()).containsExactly("sku", "long\nnote");
-                for (CsvRecord record : records.subList(2, records.size())) {
+                assertThat(records.get(2).getFields()).containsExactly("sku", "long\nnote");
+                for (CsvRecord record : records.subList(3, records.size())) {
                     CsvRecord original = expected.get(found++);
                     assertThat(record.getFields()).isEqualTo(original.getFields());
                     assertThat(lines.relocate(error(part.number(), record.getStartingLineNumber()))
                                     .required("message")
                                     .asString())
-                            .isEqualTo("Line %d: the header on line 3 has 2"
+                            .isEqualTo("Line %d: the header on line 4 has 2"
                                     .formatted(TOP_LINES + original.getStartingLineNumber()));
                 }
             }
@@ -67,7 +68,7 @@ class SplitterTest {
     @Test
     void aFileWithNoRowsIsOnePart() throws IOException {
         try (Splitter splitter = splitter("sku,price".getBytes(UTF_8), false)) {
-            assertThat(text(splitter.next())).isEqualTo("sEp=,\nsku,price\n\n");
+            assertThat(text(splitter.next())).isEqualTo("sEp=,\n#CUT 2 0\nsku,price\n\n");
             assertThat(splitter.next()).isNull();
         }
     }
@@ -131,11 +132,11 @@ class SplitterTest {
                 .createObjectNode()
                 .put("part", part)
                 .put("line", line)
-                .put("message", "Part " + part + ", line " + line + ": the header on line 2 has 2");
+                .put("message", "Part " + part + ", line " + line + ": the header on line 3 has 2");
     }
 
     private static List<CsvRecord> parse(String text) {
-        return CsvReader.builder().fieldSeparator(';').ofCsvRecord(text).stream()
+        return CsvReader.builder().fieldSeparator(';').commentStrategy(CommentStrategy.READ).ofCsvRecord(text).stream()
                 .toList();
     }
 

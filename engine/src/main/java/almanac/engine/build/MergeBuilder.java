@@ -194,9 +194,9 @@ public final class MergeBuilder {
             SortedRows.Some rows, int from, List<byte @Nullable []> old, RunBuffer out, @Nullable OldRows oldOut) {
         FileChanges found = FileChanges.NONE;
         for (int index = 0; index < old.size(); index++) {
-            Value after = valueOf(rows.cells().get(from + index));
             byte[] before = old.get(index);
             Key key = rows.keys().get(from + index);
+            Value after = valueOf(key, rows.cells().get(from + index));
             out.add(key, after);
             if (oldOut != null && before != null) {
                 oldOut.add(key, before);
@@ -207,8 +207,9 @@ public final class MergeBuilder {
     }
 
     /** The delete column's cell comes last. */
-    private Value valueOf(byte[] cells) {
-        if (upload.options().ruleOptions().deleteColumn() == null) {
+    private Value valueOf(Key key, byte[] cells) {
+        String column = upload.options().ruleOptions().deleteColumn();
+        if (column == null) {
             return new Value(Layer.Kind.CHANGED, cells);
         }
         Decoder in = new Decoder(cells);
@@ -217,7 +218,7 @@ public final class MergeBuilder {
         }
         int end = in.position();
         String mark = new String(in.bytes(), UTF_8);
-        return mark.equalsIgnoreCase("true") || mark.equals("1")
+        return DeleteMarks.deletes(mark, column, key)
                 ? REMOVED
                 : new Value(Layer.Kind.CHANGED, Arrays.copyOf(cells, end));
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotes whether quotes enclose cells, rather than being text
  * @param trim whether spaces around cells are padding
  * @param skipReportLines whether a repeated header, an underline and a count of rows are left out, or are rows
+ * @param skipTrailingComments whether the comment's mark after a space ends a line's cells, or is text
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record CsvLayout(
@@ -23,6 +24,7 @@ public record CsvLayout(
         @Nullable Boolean backslashes,
         @Nullable Boolean quotes,
         @Nullable Boolean trim,
-        @Nullable Boolean skipReportLines) {
-    public static final CsvLayout UNSTATED = new CsvLayout(null, null, null, null, null, null, null);
+        @Nullable Boolean skipReportLines,
+        @Nullable Boolean skipTrailingComments) {
+    public static final CsvLayout UNSTATED = new CsvLayout(null, null, null, null, null, null, null, null);
 }

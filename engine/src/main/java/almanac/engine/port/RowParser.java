@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,9 +83,27 @@ public interface RowParser {
      * @param digest their SHA-256. In a part that an earlier build saved, it is their XXH3
      * @param head the same hash of their first {@link #HEAD_BYTES}. Null in a part that an earlier release saved
      * @param endsInsideLine whether the file has no final line break, as one that was cut mostly hasn't
+     * @param skipped null in a part that an earlier release saved
      */
-    record Totals(long bytes, String digest, @Nullable String head, boolean endsInsideLine) {
+    record Totals(
+            long bytes,
+            String digest,
+            @Nullable String head,
+            boolean endsInsideLine,
+            SkippedLines.@Nullable OfPart skipped) {
         public static final int HEAD_BYTES = 1 << 20;
+
+        public Totals with(SkippedLines.OfPart lines) {
+            return new Totals(bytes, digest, head, endsInsideLine, lines);
+        }
+
+        /** Of an upload's parts, in order. Null unless all of them tell. */
+        public static @Nullable SkippedLines skippedIn(List<Totals> parts) {
+            List<SkippedLines.OfPart> told = parts.stream()
+                    .flatMap(part -> Stream.ofNullable(part.skipped()))
+                    .toList();
+            return told.size() < parts.size() ? null : SkippedLines.of(told);
+        }
     }
 
     /** The file is read only a little ahead of {@link #next}. */

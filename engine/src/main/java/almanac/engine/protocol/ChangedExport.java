@@ -7,6 +7,7 @@ import almanac.engine.core.Limits;
 import almanac.engine.history.History;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore.Lane;
+import almanac.engine.port.SkippedLines;
 import almanac.engine.rebase.Comparison;
 import almanac.engine.rebase.HandEditing;
 import almanac.engine.rebase.HandEdits;
@@ -31,7 +32,13 @@ import org.jspecify.annotations.Nullable;
  * @param rows its distinct keys
  * @param bytes about what its edits take in memory
  */
-public record ChangedExport(Schema schema, HandEdits edits, long rows, long bytes, Preview preview) {
+public record ChangedExport(
+        Schema schema,
+        HandEdits edits,
+        long rows,
+        long bytes,
+        Preview preview,
+        @Nullable SkippedLines skipped) {
     /** Throws the refusal, if there is one, that follows from the base and the file alone. Tasks only. */
     public static ChangedExport of(Node node, LocalTables local, Upload upload, Replacement file, Charge charge) {
         Gathered gathered;
@@ -50,7 +57,8 @@ public record ChangedExport(Schema schema, HandEdits edits, long rows, long byte
                 new HandEdits(gathered.columns, gathered.changes),
                 file.file().rows(),
                 gathered.bytes + (long) HandEdits.CHANGE_BYTES * gathered.changes.size(),
-                preview);
+                preview,
+                file.skipped());
         upload.checkRows(export.baseRows(), file.file());
         gathered.checkLimits(preview);
         // The edits keep all of the table's files, and this node may still have what the store has lost.
@@ -90,7 +98,8 @@ public record ChangedExport(Schema schema, HandEdits edits, long rows, long byte
                 Rebased.Counts.ZERO,
                 new FileChanges(preview.added(), preview.changed(), preview.removed()),
                 isDry ? preview : null,
-                RuleOptions.Mode.EDITS);
+                RuleOptions.Mode.EDITS,
+                skipped);
         Upload.State state = isDry ? Upload.State.ABORTED : Upload.State.COMMITTED;
         return new Outcome.Ended(upload.id(), state, upload.base(), result, null, digest, null, List.of());
     }

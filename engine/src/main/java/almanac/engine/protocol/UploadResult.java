@@ -1,5 +1,6 @@
 package almanac.engine.protocol;
 
+import almanac.engine.port.SkippedLines;
 import almanac.engine.rebase.Preview;
 import almanac.engine.rebase.Rebased;
 import almanac.engine.rebase.Replacement;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes against the previous file, if the upload was a merge or was stored as a difference
  * @param preview only for a dry run, whose {@code version} is the one that it was compared with
  * @param mode null for a replace or a restore
+ * @param skipped null for a restore, and where an earlier release read the file or a part of it
  */
 public record UploadResult(
         long upload,
@@ -30,7 +32,8 @@ public record UploadResult(
         Rebased.Counts edits,
         @Nullable FileChanges changes,
         @Nullable Preview preview,
-        RuleOptions.@Nullable Mode mode) {
+        RuleOptions.@Nullable Mode mode,
+        @Nullable SkippedLines skipped) {
     public static UploadResult of(
             Upload upload,
             long version,
@@ -49,14 +52,15 @@ public record UploadResult(
                 rebased.counts(),
                 replacement.knownChanges(),
                 preview,
-                upload.options().ruleOptions().mode());
+                upload.options().ruleOptions().mode(),
+                replacement.skipped());
     }
 
     public UploadResult withoutSamples() {
         Preview counts =
                 preview == null ? null : new Preview(preview.added(), preview.changed(), preview.removed(), List.of());
         return new UploadResult(
-                upload, version, base, created, rows, previousRows, schema, edits, changes, counts, mode);
+                upload, version, base, created, rows, previousRows, schema, edits, changes, counts, mode, skipped);
     }
 
     public Outcome.Ended end(Upload.State state, Rebased rebased, @Nullable String digest) {

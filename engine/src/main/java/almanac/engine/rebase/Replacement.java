@@ -1,5 +1,6 @@
 package almanac.engine.rebase;
 
+import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Address;
 import almanac.format.cells.Rename;
 import almanac.format.cells.Schema;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param renames turn the table's columns into their namesakes in {@code schema}
  * @param changes unless this is null, {@code file} has only a difference from the previous file
  * @param merged null unless it is a merge
+ * @param skipped the lines that were left out of the file that was sent, if that is known
  */
 public record Replacement(
         Schema schema,
@@ -30,9 +32,10 @@ public record Replacement(
         List<Run> carried,
         List<Run> notes,
         Presumptions presumed,
-        @Nullable Merged merged) {
+        @Nullable Merged merged,
+        @Nullable SkippedLines skipped) {
     public static Replacement of(Schema schema, List<Rename> renames, FileLayer file) {
-        return new Replacement(schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null);
+        return new Replacement(schema, renames, file, null, List.of(), List.of(), Presumptions.NONE, null, null);
     }
 
     /** A file of so many rows, as its difference from the previous one. */
@@ -40,19 +43,24 @@ public record Replacement(
             Schema schema, Run run, FileChanges changes, long rows, boolean endsWithLineBreak) {
         List<Run> runs = run.isEmpty() ? List.of() : List.of(run);
         FileLayer file = new FileLayer(FileSet.EMPTY, RowSet.EMPTY, runs, rows, endsWithLineBreak);
-        return new Replacement(schema, List.of(), file, changes, List.of(), List.of(), Presumptions.NONE, null);
+        return new Replacement(schema, List.of(), file, changes, List.of(), List.of(), Presumptions.NONE, null, null);
     }
 
     /** For a file that has turned out to be the previous one. */
     public Replacement unchanged() {
         return ofDifference(schema, Commit.NO_CHANGE, FileChanges.NONE, file.rows(), file.endsWithLineBreak())
-                .from(merged, file.erasedRows());
+                .from(merged, file.erasedRows())
+                .skipping(skipped);
+    }
+
+    public Replacement skipping(@Nullable SkippedLines lines) {
+        return new Replacement(schema, renames, file, changes, carried, notes, presumed, merged, lines);
     }
 
     /** The same file, as the result of a merge that leaves so many {@linkplain FileLayer#erasedRows erased rows}. */
     public Replacement from(@Nullable Merged merge, long erasedRows) {
         return new Replacement(
-                schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge);
+                schema, renames, file.withErasedRows(erasedRows), changes, carried, notes, presumed, merge, skipped);
     }
 
     /** Against the previous file, if the two were compared. */

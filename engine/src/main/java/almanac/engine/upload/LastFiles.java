@@ -13,6 +13,7 @@ import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
+import almanac.engine.port.SkippedLines;
 import almanac.engine.protocol.Builders;
 import almanac.engine.protocol.Duplicates;
 import almanac.engine.protocol.Received;
@@ -34,14 +35,21 @@ public final class LastFiles {
     private static final int LEAST_SHARE = 8;
 
     /** Rises whenever a file may leave other rows than it did in an earlier build, so that each is sent once more. */
-    private static final int READING_REVISION = 2;
+    private static final int READING_REVISION = 3;
 
     /**
      * @param head the digest of the file's start, by which a client tells most other files without reading them through
      * @param reading the fingerprint of the options that decide which rows its bytes are
      * @param rows as many as it had. A purge takes some out under the same version
+     * @param skipped the lines that were left out of it, for the reply to a client that doesn't send it again
      */
-    public record Known(String head, String digest, long reading, long baseVersion, long rows) {
+    public record Known(
+            String head,
+            String digest,
+            long reading,
+            long baseVersion,
+            long rows,
+            @Nullable SkippedLines skipped) {
         static final Family<Known> FAMILY = Family.of("last-file/", Known.class);
 
         private boolean isOf(Table table) {
@@ -110,12 +118,13 @@ public final class LastFiles {
         }
         String digests = parts.stream().map(part -> part.totals().digest()).collect(Collectors.joining());
         String digest = parts.size() == 1 ? digests : HexFormat.of().formatHex(Sha256.of(digests));
-        return new Known(head, digest, readingOf(first.dialect(), upload), 0, 0);
+        return new Known(head, digest, readingOf(first.dialect(), upload), 0, 0, null);
     }
 
     /** After the file's commit. */
     void remember(TableName name, Known file, UploadResult result) {
-        Known known = new Known(file.head(), file.digest(), file.reading(), result.version(), result.rows());
+        Known known = new Known(
+                file.head(), file.digest(), file.reading(), result.version(), result.rows(), result.skipped());
         Tasks.attempt("remember a last file", () -> {
             Versioned<Known> record = node.catalog().read(Known.FAMILY, name.toString());
             if (record.value() == null || record.get().baseVersion() < known.baseVersion()) {

@@ -83,7 +83,10 @@ final class SmallFiles {
         RowParser.Totals totals = node.await(reading.end());
         FileRef file = new FileBuilder(node, draft, table.snapshot().seed()).sort(List.of(rows));
         Replacement built = Replacement.of(
-                schema, draft.renames(table), FileLayer.keyed(new FileSet(List.of(file)), !totals.endsInsideLine()));
+                        schema,
+                        draft.renames(table),
+                        FileLayer.keyed(new FileSet(List.of(file)), !totals.endsInsideLine()))
+                .skipping(RowParser.Totals.skippedIn(List.of(totals)));
         return file.length() > roomBytes
                 ? null
                 : new SmallFile(header, table.snapshot().seed(), built, totals.digest());

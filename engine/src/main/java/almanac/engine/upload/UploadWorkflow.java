@@ -23,6 +23,8 @@ import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;
 import almanac.engine.port.ObjectStore;
 import almanac.engine.port.PointerStore;
+import almanac.engine.port.RowParser;
+import almanac.engine.port.SkippedLines;
 import almanac.engine.protocol.ChangedExport;
 import almanac.engine.protocol.Operation;
 import almanac.engine.protocol.Outcome;
@@ -146,6 +148,8 @@ final class UploadWorkflow {
     /** The parts are in order. */
     Replacement build(Schema schema, List<Received> parts) {
         checkSize(parts);
+        SkippedLines skipped =
+                RowParser.Totals.skippedIn(parts.stream().map(Received::totals).toList());
         known = new LastFiles(node).describe(upload, parts);
         List<FileRef> arrived =
                 parts.stream().flatMap(part -> part.files().stream()).toList();
@@ -162,7 +166,7 @@ final class UploadWorkflow {
                             Repeats.of(node, parts, checkedTable().base().file().rowSet()),
                             endsWithLineBreak);
             filesDone = files;
-            return built;
+            return built.skipping(skipped);
         } catch (AlmanacException e) {
             throw e.code() == ErrorCode.DUPLICATE_KEY ? DuplicateLines.locate(node, e, parts) : e;
         }
@@ -172,7 +176,9 @@ final class UploadWorkflow {
     Replacement repeat(String fileDigest, Encoding encoding) {
         Table table = checkedTable();
         known = new LastFiles(node).prove(upload, table, fileDigest, encoding);
-        return Replacement.of(table.schema(), List.of(), table.base().file()).unchanged();
+        return Replacement.of(table.schema(), List.of(), table.base().file())
+                .unchanged()
+                .skipping(known.skipped());
     }
 
     private Replacement replaced(Schema schema, RowSet fresh, Repeats repeats, boolean endsWithLineBreak) {
@@ -272,6 +278,7 @@ final class UploadWorkflow {
                 carried,
                 copy(Run.layers(source.base().notes()), source.hash()),
                 source.base().presumed(),
+                null,
                 null);
     }
 

@@ -9,6 +9,7 @@ import almanac.engine.port.Body;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
+import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
@@ -78,7 +79,12 @@ final class FakeParser implements RowParser {
                     List<String> lines =
                             text().lines().skip(first).limit(rowsPerChunk).toList();
                     if (lines.isEmpty()) {
-                        return new Totals(received.size(), readToEnd(), readToEnd(), !text().endsWith("\n"));
+                        return new Totals(
+                                received.size(),
+                                readToEnd(),
+                                readToEnd(),
+                                !text().endsWith("\n"),
+                                SkippedLines.OfPart.NONE);
                     }
                     Chunk<T> chunk = life.await(life.compute(() -> parse(lines, first + 1, schema, handlers.get())));
                     chunks.add(new CompletableFuture<>());

@@ -1,5 +1,6 @@
 package almanac.readers.csv;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ record Cell(String text, boolean quoted) {
 
     private static final int LONGEST_JUDGED = 300;
     private static final Pattern DOTTED = Pattern.compile("[\\w*-]+\\.[\\w.-]+");
+    private static final Pattern ANY_DOMAIN = Pattern.compile("[a-z0-9*][a-z0-9.-]*\\.[a-z]{2,}");
+    /** What hosts files, resolvers, proxies and ad blockers put around an entry ends a word. */
+    private static final Pattern WORD = Pattern.compile("[^\\s=/\"^#;|$]+");
 
     @Nullable
     Kind kind() {
@@ -40,6 +44,20 @@ record Cell(String text, boolean quoted) {
             }
         }
         return null;
+    }
+
+    /** The first of them, if it is long. */
+    List<Cell> words() {
+        return WORD.matcher(text)
+                .region(0, Math.min(text.length(), LONGEST_JUDGED))
+                .results()
+                .map(word -> new Cell(word.group(), false))
+                .toList();
+    }
+
+    /** Whatever its ending. */
+    boolean mayBeDomain() {
+        return ANY_DOMAIN.matcher(value()).matches();
     }
 
     private String value() {

@@ -88,6 +88,9 @@ public final class CsvExport {
         if (new Cell(name, false).kind() != null && !(column > 0 && Sample.isYear(name))) {
             return true;
         }
+        if (Sample.mayBeEntry(name, names.size())) {
+            return true;
+        }
         return column == 0
                 && (name.startsWith("\uFEFF")
                         || name.regionMatches(true, 0, "sep=", 0, 4)

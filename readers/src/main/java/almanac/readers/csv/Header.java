@@ -1,5 +1,6 @@
 package almanac.readers.csv;
 
+import almanac.engine.port.SkippedLines;
 import almanac.format.cells.Schema;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param line the line that holds the names, or 0 if the client gave them
  * @param firstRowLine the line after them
  * @param unfitKeys by column, why it can't be the key
- * @param doubt why its single name may be a title instead
+ * @param doubt why its line may be a title or a row instead
+ * @param part which of an upload's parts it tops
+ * @param above the lines above it that are left out
+ * @param cut null unless the part was cut from a longer file
  */
 public record Header(
         List<String> names,
@@ -24,28 +28,51 @@ public record Header(
         Syntax syntax,
         ReportLines reportLines,
         Map<Integer, CsvFault> unfitKeys,
-        @Nullable CsvFault doubt) {
+        @Nullable CsvFault doubt,
+        int part,
+        SkippedLines above,
+        @Nullable CutNote cut) {
+    /** In a {@link #topOfPart}, a {@code sep=} line and a {@link CutNote}. */
+    public static final int LINES_ABOVE_IN_PART = 2;
 
-    /** Its names. A file that is in doubt is refused, unless its table has just that column, which is asked only then. */
-    public List<String> namesFor(Supplier<List<String>> tableColumns, int part) {
+    /** Its names. A file that is in doubt is refused, unless they name all of its table's columns, which are asked for only then. */
+    public List<String> namesFor(Supplier<List<String>> tableColumns) {
         if (doubt != null) {
             List<String> columns = tableColumns.get();
-            if (columns.size() != 1 || Schema.indexOf(columns, names.getFirst()) < 0) {
+            if (columns.isEmpty() || columns.stream().anyMatch(column -> Schema.indexOf(names, column) < 0)) {
                 throw doubt.locate(part, 1);
             }
         }
         return names;
     }
 
-    public void checkKey(int column, int part) {
+    public void checkKey(int column) {
         CsvFault fault = unfitKeys.get(column);
         if (fault != null) {
             throw fault.locate(part, 1);
         }
     }
 
-    /** The top of a file that holds some of these rows, as {@link RecordCutter} gives them. Its header is on line 2. */
-    public String topOfPart() {
-        return reportLines.top(separator);
+    /** The top of a file that holds some of these rows, as {@link RecordCutter} gives them. */
+    public String topOfPart(SkippedLines leftOut) {
+        return reportLines.top(separator, new CutNote(firstRowLine, leftOut));
+    }
+
+    /**
+     * All that was left out of its file.
+     *
+     * @param amongRows counted from 0 at {@link #firstRowLine}
+     * @param rowLines how many lines there are from there on
+     */
+    public SkippedLines.OfPart skipped(SkippedLines comments, SkippedLines amongRows, long rowLines) {
+        return cut != null
+                ? new SkippedLines.OfPart(cut.leftOut(), amongRows.after(cut.firstRowLine()), rowLines)
+                : new SkippedLines.OfPart(
+                        above.plus(comments).plus(amongRows.after(firstRowLine)), SkippedLines.NONE, 0);
+    }
+
+    /** The number by which the user knows its file. */
+    int file() {
+        return cut != null ? 1 : part;
     }
 }

@@ -3,6 +3,7 @@ package almanac.readers.csv;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
+import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Encoder;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * names the option that settles it either way. The outcome doesn't depend on how the text is cut into pieces.
  */
 public final class HeaderSearch {
-    /** What Excel and Windows PowerShell write above a header. */
-    private static final Pattern PROLOGUE = Pattern.compile(
-            "[,;\t| \r\n]*+(?:" + ReportLines.HINT_LINE + "|" + ReportLines.TYPE_LINE + ")(?=[\r\n]|$)");
+    /** What Excel, Windows PowerShell and a client that cuts parts write above a header. */
+    private static final Pattern PROLOGUE = Pattern.compile("[,;\t| \r\n]*+(?:" + ReportLines.HINT_LINE + "(?:\n("
+            + CutNote.PATTERN + "))?|" + ReportLines.TYPE_LINE + ")(?=[\r\n]|$)");
 
     private static final int WINDOW_BYTES = RecordScanner.RECORD_TEXT_BYTES;
 
@@ -30,6 +31,8 @@ public final class HeaderSearch {
     private String possible;
     private boolean separatorKnown;
     private boolean hasHint;
+    private @Nullable CutNote cut;
+    private Top file = new Top(Slice.EMPTY, 1, false);
     private boolean mayWait;
     private int nextAttemptBytes;
     private int rowsStart;
@@ -54,8 +57,8 @@ public final class HeaderSearch {
         // Each attempt starts over, so a long top is read again only each time that it has grown by half.
         nextAttemptBytes = text.size() + text.size() / 2;
         try {
-            return search(
-                    new Top(new Slice(text.array(), 0, Math.min(text.size(), WINDOW_BYTES)), 1, last && !overflowed));
+            file = new Top(new Slice(text.array(), 0, Math.min(text.size(), WINDOW_BYTES)), 1, last && !overflowed);
+            return search();
         } catch (CsvFault fault) {
             throw fault.locate(part, 1);
         }
@@ -66,8 +69,8 @@ public final class HeaderSearch {
         return new Slice(text.array(), rowsStart, text.size());
     }
 
-    private @Nullable Header search(Top file) {
-        Top top = skipPrologue(file);
+    private @Nullable Header search() {
+        Top top = skipPrologue();
         List<TopRow> rows = top.sample(syntax, possible, mayWait);
         if (rows == null || (mayWait && top.text().length() < OtherFormats.START_BYTES)) {
             return null;
@@ -81,10 +84,27 @@ public final class HeaderSearch {
                     "no header ends within the limit of " + (WINDOW_BYTES >> 20)
                             + " MiB. Look there for an unclosed quote or missing line breaks.");
         }
+        refuseIndentedComment(top, rows);
         if (guesses() && !rows.isEmpty()) {
             Preamble.refuseComments(rows);
         }
         return givenNames == null ? readHeader(top, rows) : supplyHeader(top, rows, givenNames);
+    }
+
+    /** Below the header, the {@link Rewriter} finds such a line. */
+    private void refuseIndentedComment(Top top, List<TopRow> rows) {
+        if (rows.isEmpty() || !syntax.doubtsTrailing()) {
+            return;
+        }
+        int line = rows.getFirst().line();
+        if (top.from(line)
+                .text()
+                .first(OtherFormats.START_BYTES)
+                .latin1()
+                .stripLeading()
+                .startsWith(syntax.comment())) {
+            throw TrailingMark.doubt(syntax.comment(), line);
+        }
     }
 
     /** A client that says how many lines are above the header has said where it is. */
@@ -92,15 +112,17 @@ public final class HeaderSearch {
         return layout.skipLines() == null;
     }
 
-    private Top skipPrologue(Top file) {
+    private Top skipPrologue() {
         possible = Separators.allowedBy(dialect.delimiter());
         long skipped = layout.skipLines() == null ? 0 : Math.min(layout.skipLines(), WINDOW_BYTES + 1);
         Matcher prologue =
                 PROLOGUE.matcher(file.text().first(OtherFormats.START_BYTES).latin1());
         hasHint = false;
+        cut = null;
         if (prologue.lookingAt() && prologue.end() < OtherFormats.START_BYTES) {
             String hinted = prologue.group(1);
             hasHint = hinted != null && !prologue.group().startsWith(ReportLines.ADDED_HINT);
+            cut = prologue.group(2) == null ? null : CutNote.parse(prologue.group(2));
             skipped = Math.max(skipped, prologue.group().lines().count());
             if (hinted != null && dialect.delimiter() == null) {
                 possible = hinted;
@@ -118,7 +140,7 @@ public final class HeaderSearch {
         }
         int index;
         try {
-            index = guesses() ? Preamble.findHeader(rows, separatorKnown) : 0;
+            index = guesses() && !isListWithComments(rows) ? Preamble.findHeader(rows, separatorKnown) : 0;
             if (guesses() && index == 0 && syntax.comment().isEmpty()) {
                 Preamble.refuseWideTitle(rows);
             }
@@ -126,6 +148,19 @@ public final class HeaderSearch {
             return readAsList(top, rows.getFirst(), doubt);
         }
         return headerOf(top, rows.get(index), null);
+    }
+
+    /** Comments at the ends of a list's lines may hold or follow a separator, so that its top looks like a title. */
+    private boolean isListWithComments(List<TopRow> rows) {
+        if (syntax.comment().isEmpty()
+                || Boolean.FALSE.equals(syntax.skipsTrailing())
+                || rows.getFirst().filled() > 1) {
+            return false;
+        }
+        Pattern commented = Pattern.compile("[^,;|\t\"]{1,300}[ \t]{1,80}" + Pattern.quote(syntax.comment()));
+        return rows.stream()
+                .allMatch(row ->
+                        row.filled() == 1 || commented.matcher(row.content()).lookingAt());
     }
 
     /** What may be a title may as well name a single column. The file's table settles that, in {@link Header#namesFor}. */
@@ -163,9 +198,30 @@ public final class HeaderSearch {
         }
         List<String> names = ColumnNames.of(row, cells, dialect.mostColumns());
         ReportLines report = new ReportLines(row, names, underline, hasHint, layout.skipReportLines());
-        rowsStart = body.text().from();
+        LinesAbove above = new LinesAbove(file, row.line(), syntax, separator);
+        // The line below a cut part's header belongs to its top, and not to the file.
+        int firstRowLine = row.nextLine() + (cut == null ? 0 : 1);
+        rowsStart = body.from(firstRowLine).text().from();
+        CsvFault unsettled = doubt;
+        if (unsettled == null && !sample.hasNameAboveValues()) {
+            unsettled = above.headerInComment(top.line(), row, names);
+        }
+        if (unsettled == null && guesses()) {
+            unsettled = sample.entryAsHeader();
+        }
         return new Header(
-                names, cells.size(), separator, row.line(), row.nextLine(), syntax, report, padding(sample), doubt);
+                names,
+                cells.size(),
+                separator,
+                row.line(),
+                firstRowLine,
+                syntax,
+                report,
+                padding(sample),
+                unsettled,
+                part,
+                above.skipped(part),
+                cut);
     }
 
     private @Nullable Header supplyHeader(Top top, List<TopRow> rows, List<String> names) {
@@ -178,7 +234,20 @@ public final class HeaderSearch {
         Sample sample = new Sample(row, row.cells(separator), below, separator);
         ReportLines report = new ReportLines(row, names, "", hasHint, layout.skipReportLines());
         rowsStart = top.text().from();
-        return new Header(names, names.size(), separator, 0, top.line(), syntax, report, padding(sample), null);
+        SkippedLines above = new LinesAbove(file, top.line(), syntax, separator).skipped(part);
+        return new Header(
+                names,
+                names.size(),
+                separator,
+                0,
+                top.line(),
+                syntax,
+                report,
+                padding(sample),
+                null,
+                part,
+                above,
+                null);
     }
 
     /** The one that gives the row a cell for each column. */

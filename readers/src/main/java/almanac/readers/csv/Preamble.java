@@ -6,10 +6,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a header from the comments and titles above it. Faults count lines from the start of the file. */
 final class Preamble {
-    private static final Pattern COMMENT = Pattern.compile("#|(//|--|[;!%])(?=\\s|$)");
+    private static final Pattern COMMENT = Pattern.compile("#|(//|--|[;!%])(?=\\s|$)|;(?=;++ )");
     private static final int TITLE_ROWS = 10;
     private static final int CLOSING_ROWS = 2;
 
@@ -28,16 +29,33 @@ final class Preamble {
         Matcher mark = COMMENT.matcher(first.content());
         if (mark.lookingAt() && !startsTableDespite(mark.group(), rows)) {
             throw first.fault(Problem.quote(first.content()) + " looks like a comment. To leave out all lines that"
-                    + " start with " + mark.group() + ", pass comment=" + mark.group()
-                    + (mark.group().equals("#") ? " (%23 in a URL)" : "") + ". If it is not one, pass skip_lines="
+                    + " start with " + mark.group() + ", pass " + commentOption(mark.group())
+                    + ". If it is not one, pass skip_lines="
                     + (first.line() - 1) + ".");
         }
+    }
+
+    /** For a row that is refused. Null unless it starts like a comment. */
+    static @Nullable String commentCure(String row) {
+        Matcher mark = COMMENT.matcher(row);
+        return mark.lookingAt()
+                ? "If lines that start with " + mark.group() + " are comments, pass " + commentOption(mark.group())
+                        + "."
+                : null;
+    }
+
+    private static String commentOption(String mark) {
+        return "comment=" + mark + (mark.equals("#") ? " (%23 in a URL)" : "");
     }
 
     /** Such as {@code #ip,reason} or {@code # of items,name}, above rows of the same shape. */
     private static boolean startsTableDespite(String mark, List<TopRow> rows) {
         TopRow first = rows.getFirst();
         List<Cell> cells = first.cells();
+        if (cells.getFirst().text().isEmpty()) {
+            // The mark is the separator, and no header starts without a name.
+            return false;
+        }
         if (cells.size() == 1) {
             long marked = rows.stream()
                     .takeWhile(row -> row.content().startsWith(mark))

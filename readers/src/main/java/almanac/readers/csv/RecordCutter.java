@@ -1,5 +1,6 @@
 package almanac.readers.csv;
 
+import almanac.engine.port.SkippedLines;
 import almanac.format.bytes.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class RecordCutter {
     public RecordCutter(Header header) {
         separator = header.separator();
         reportLines = header.reportLines();
-        rewriter = new Rewriter(header.syntax(), Character.toString(separator), reportLines);
+        rewriter = new Rewriter(header.syntax(), Character.toString(separator), header);
     }
 
     /** Takes the file's next text, in its own syntax. The chunks are RFC 4180. */
@@ -40,6 +41,12 @@ public final class RecordCutter {
         Slice standard = rewriter.rewrite(text, last);
         tail = tail.followedBy(standard.last(TAIL_BYTES)).last(TAIL_BYTES);
         cut(standard);
+        rewriter.requireNoDoubt();
+    }
+
+    /** The comment lines that it has blanked since the last call. */
+    public SkippedLines takeComments() {
+        return rewriter.takeComments();
     }
 
     /** Call after the last text. A {@link CsvFault} counts lines from the end of the file. */

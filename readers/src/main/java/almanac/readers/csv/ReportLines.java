@@ -66,7 +66,7 @@ final class ReportLines {
         this.underline = underline.getBytes(UTF_8);
         keeps = Boolean.FALSE.equals(skip);
         skipsHints = Boolean.TRUE.equals(skip);
-        skips = skip != null ? skip : names.size() > 1 || !underline.isEmpty();
+        skips = skip != null ? skip : names.size() > 1;
         headerInDoubt = skip == null && CsvExport.quotesAll(names);
         likeExport = headerInDoubt
                 && headerEnd.equals("\n")
@@ -95,10 +95,11 @@ final class ReportLines {
                     cells.get(column).text().length() - names.get(column).text().length();
             return excess == 0 || (trimmed && excess > 0);
         });
-        if (matchesNames) {
+        // In a single column, any line can be a row.
+        if (matchesNames && names.stream().skip(1).anyMatch(name -> !name.text().isBlank())) {
             return cells.stream().anyMatch(cell -> cell.text().length() > 1);
         }
-        if (cells.stream().allMatch(cell -> cell.text().length() > 2)) {
+        if (matchesNames || cells.stream().allMatch(cell -> cell.text().length() > 2)) {
             throw row.fault("the dashes look like a line under the header." + CURE);
         }
         return false;
@@ -131,10 +132,10 @@ final class ReportLines {
         return line.length() <= LONGEST_FOOTER && FOOTER.matcher(line.latin1()).matches();
     }
 
-    /** A {@code sep=} line, the header and its underline, or else a blank line, so that the next row is not taken for one. */
-    String top(byte separator) {
+    /** A {@code sep=} line, the note, the header and its underline, or else a blank line, so that the next row is not taken for one. */
+    String top(byte separator, CutNote note) {
         String hint = (hasHint ? "sep=" : ADDED_HINT) + (char) separator + "\n";
-        return hint + new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
+        return hint + note.line() + "\n" + new String(header, UTF_8) + headerEnd + new String(underline, UTF_8) + "\n";
     }
 
     /** Whether they are left out, rather than refused or kept. */
@@ -142,7 +143,7 @@ final class ReportLines {
         return skips;
     }
 
-    /** Whether a line that {@link #isAt} found is left out, rather than refused. */
+    /** Whether the header or its underline, where it comes again, is left out, rather than refused. */
     boolean skipsRepeats() {
         return skips && !headerInDoubt;
     }
@@ -166,13 +167,14 @@ final class ReportLines {
         return ((start ^ headerStart) & headerMask) == 0 || (byte) start == MARK_START || startsLikeHint(start);
     }
 
-    /** Whether the record at {@code at} is the header or its underline again. */
-    boolean isAt(byte[] text, int at, int end) {
+    /** Whether the record at {@code at} is the header again. */
+    boolean isHeaderAt(byte[] text, int at, int end) {
         int unmarked = afterMark(text, at, end);
-        return (!keeps
-                        && isLine(text, unmarked, end, header)
-                        && !(likeExport && text[unmarked + header.length] == '\r'))
-                || (underline.length > 0 && isLine(text, at, end, underline));
+        return !keeps && isLine(text, unmarked, end, header) && !(likeExport && text[unmarked + header.length] == '\r');
+    }
+
+    boolean isUnderlineAt(byte[] text, int at, int end) {
+        return underline.length > 0 && isLine(text, at, end, underline);
     }
 
     /** Whether the record at {@code at} is a shard's {@code sep=} line. Throws unless the client chose to skip such lines. */

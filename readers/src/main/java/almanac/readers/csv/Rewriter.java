@@ -1,5 +1,8 @@
 package almanac.readers.csv;
 
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.port.SkippedLines;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +21,22 @@ final class Rewriter {
         QUOTE,
         CLOSED,
         /** After a flaw, nothing more needs rewriting. */
-        FLAWED
+        FLAWED,
+        /** At a mark that may start a comment. Nothing more is written. */
+        IN_DOUBT
     }
 
     private final Syntax syntax;
-    private final @Nullable ReportLines reportLines;
+    private final @Nullable Header header;
+    private final @Nullable TrailingMark trailing;
+    private final SkippedLines.Tally comments = new SkippedLines.Tally();
     private final boolean needed;
     /** The separators and the line breaks. */
     private final boolean[] endsCell = new boolean[256];
 
     private State state = State.LINE_START;
+    private long line;
+    private byte previous;
     private int commentMatched;
     private boolean afterBackslash;
     private boolean afterEscapedCarriageReturn;
@@ -42,12 +51,18 @@ final class Rewriter {
     private byte[] out = Slice.EMPTY.array();
     private int outBytes;
 
-    /** @param reportLines null until the header is known */
-    Rewriter(Syntax syntax, String separators, @Nullable ReportLines reportLines) {
+    /** @param header null until it is known. The text then starts below it */
+    Rewriter(Syntax syntax, String separators, @Nullable Header header) {
         this.syntax = syntax;
-        this.reportLines = reportLines;
+        this.header = header;
+        line = header == null ? 1 : header.firstRowLine();
         needed = !syntax.equals(Syntax.RFC_4180);
         (separators + "\r\n").chars().forEach(end -> endsCell[end] = true);
+        String mark = syntax.comment();
+        // After a line's start, a mark that is also the separator separates.
+        boolean mayTrail =
+                !mark.isEmpty() && !endsCell[mark.charAt(0)] && !Boolean.FALSE.equals(syntax.skipsTrailing());
+        trailing = mayTrail && (header != null || syntax.skipsTrailing() != null) ? new TrailingMark(mark) : null;
     }
 
     /** Holds back an unfinished cell, unless this is the {@code last} of the text. */
@@ -58,15 +73,78 @@ final class Rewriter {
         out = new byte[text.length() + text.length() / 8 + 16];
         outBytes = 0;
         byte[] bytes = text.array();
-        for (int at = text.from(); at < text.to(); at++) {
-            accept(bytes[at]);
+        for (int at = text.from(); at < text.to() && state != State.IN_DOUBT; at++) {
+            byte next = bytes[at];
+            if (trailing == null || !holdsBack(trailing, next)) {
+                accept(next);
+            }
+            line += next == '\r' || (next == '\n' && previous != '\r') ? 1 : 0;
+            previous = next;
         }
-        if (last) {
+        if (last && state != State.IN_DOUBT) {
             finish();
         }
         Slice rewritten = new Slice(out, 0, outBytes);
         out = Slice.EMPTY.array();
         return rewritten;
+    }
+
+    /** The comment lines since the last call. */
+    SkippedLines takeComments() {
+        return comments.take();
+    }
+
+    /** Throws if it has stopped at what may be a comment. */
+    void requireNoDoubt() {
+        if (state == State.IN_DOUBT) {
+            throw TrailingMark.doubt(syntax.comment(), line)
+                    .locate(requireNonNull(header).part(), 1);
+        }
+    }
+
+    private boolean holdsBack(TrailingMark mark, byte next) {
+        if (mark.hold(next, isSpace(next) && isOutsideText())) {
+            if (mark.isComplete()) {
+                mark.release();
+                startTrailingComment();
+            }
+            return true;
+        }
+        if (!mark.isHolding()) {
+            return false;
+        }
+        acceptAll(mark.release());
+        return holdsBack(mark, next);
+    }
+
+    /** Quotes and backslashes make plain text of anything, and so does a comment. */
+    private boolean isOutsideText() {
+        return state != State.QUOTED && state != State.COMMENT && state != State.FLAWED && !afterBackslash;
+    }
+
+    private void startTrailingComment() {
+        if (syntax.skipsTrailing() == null) {
+            state = State.IN_DOUBT;
+        } else if (state == State.LINE_START && commentMatched == 0) {
+            startCommentLine();
+        } else {
+            finishCell();
+            afterEscapedCarriageReturn = false;
+            state = State.COMMENT;
+        }
+    }
+
+    private void startCommentLine() {
+        comments.add(header == null ? 1 : header.file(), line, SkippedLines.Reason.COMMENT);
+        state = State.COMMENT;
+        // A blank row. An empty one could join the line breaks around it into one CRLF.
+        write((byte) ' ');
+    }
+
+    private void acceptAll(Slice text) {
+        for (int at = text.from(); at < text.to(); at++) {
+            accept(text.array()[at]);
+        }
     }
 
     private void accept(byte next) {
@@ -78,6 +156,7 @@ final class Rewriter {
             case QUOTED -> inCell(next);
             case QUOTE, CLOSED -> afterQuote(next);
             case FLAWED -> write(next);
+            case IN_DOUBT -> {}
         }
     }
 
@@ -88,9 +167,7 @@ final class Rewriter {
             accept(next);
         } else if (++commentMatched == comment.length()) {
             commentMatched = 0;
-            state = State.COMMENT;
-            // A blank row. An empty one could join the line breaks around it into one CRLF.
-            write((byte) ' ');
+            startCommentLine();
         }
     }
 
@@ -127,8 +204,8 @@ final class Rewriter {
         inCell(next);
         if (cellIsFirst
                 && !cellNeedsQuotes
-                && reportLines != null
-                && reportLines.isJustBehindMark(cell, 0, cellBytes)) {
+                && header != null
+                && header.reportLines().isJustBehindMark(cell, 0, cellBytes)) {
             writeOpenCell();
             cellIsFirst = false;
             state = State.CELL_START;
@@ -176,6 +253,13 @@ final class Rewriter {
     }
 
     private void finish() {
+        if (trailing != null) {
+            acceptAll(trailing.release());
+        }
+        finishCell();
+    }
+
+    private void finishCell() {
         if (state == State.LINE_START) {
             startRow();
         }
@@ -191,7 +275,11 @@ final class Rewriter {
     }
 
     private boolean isPadding(byte next) {
-        return syntax.trim() && (next == ' ' || next == '\t') && !endsCell[next];
+        return syntax.trim() && isSpace(next);
+    }
+
+    private boolean isSpace(byte next) {
+        return (next == ' ' || next == '\t') && !endsCell[next];
     }
 
     private void add(byte next) {

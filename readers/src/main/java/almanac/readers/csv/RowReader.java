@@ -1,5 +1,6 @@
 package almanac.readers.csv;
 
+import almanac.engine.port.SkippedLines;
 import almanac.format.cells.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class RowReader implements RowSource {
     private final int[] lengths;
     private final RecordWriter writer;
     private final @Nullable PlainLines plain;
+    private final SkippedLines.Tally skipped = new SkippedLines.Tally();
 
     /** Changes {@code text}, which holds whole records up to {@code length}. */
     public RowReader(Columns columns, byte[] text, int length) {
@@ -86,6 +88,11 @@ public final class RowReader implements RowSource {
     }
 
     @Override
+    public SkippedLines skipped() {
+        return skipped.take();
+    }
+
+    @Override
     public int linesBeforeRow() {
         return scanner.linesBeforeRecord();
     }
@@ -103,7 +110,8 @@ public final class RowReader implements RowSource {
     private void measure() {
         String flaw = writer.measure(text);
         if (flaw != null) {
-            throw scanner.fault(flaw);
+            String cure = Preamble.commentCure(scanner.recordStart());
+            throw scanner.fault(cure == null ? flaw : flaw + " " + cure);
         }
     }
 
@@ -111,7 +119,8 @@ public final class RowReader implements RowSource {
         while (true) {
             int at = scanner.position();
             boolean isHint = report.skipsHintAt(text, at, length, header.separator(), scanner.lines());
-            if (!isHint && !report.isAt(text, at, length)) {
+            boolean isHeader = !isHint && report.isHeaderAt(text, at, length);
+            if (!isHint && !isHeader && !report.isUnderlineAt(text, at, length)) {
                 break;
             }
             // Behind a mark, a quote would not open its cell.
@@ -120,6 +129,7 @@ public final class RowReader implements RowSource {
             if (!isHint && !report.skipsRepeats()) {
                 throw scanner.fault("the row repeats the header, as in files that were joined." + ReportLines.CURE);
             }
+            noteSkipped(isHeader ? SkippedLines.Reason.REPEATED_HEADER : SkippedLines.Reason.REPORT);
         }
         if (report.isMarkAt(text, scanner.position(), length)) {
             throw new CsvFault(
@@ -131,11 +141,19 @@ public final class RowReader implements RowSource {
 
     /** Whether a record that isn't ordinary is a row all the same, rather than one to skip. Throws if it is neither. */
     private boolean isOddRow() {
-        if (scanner.isBlank() || (report.skips() && isFooter())) {
+        if (scanner.isBlank()) {
+            return false;
+        }
+        if (report.skips() && isFooter()) {
+            noteSkipped(SkippedLines.Reason.REPORT);
             return false;
         }
         checkShape();
         return true;
+    }
+
+    private void noteSkipped(SkippedLines.Reason reason) {
+        skipped.add(header.file(), scanner.linesBeforeRecord(), reason);
     }
 
     private boolean isFooter() {
@@ -148,8 +166,9 @@ public final class RowReader implements RowSource {
     private String cure() {
         String row = scanner.recordStart();
         String separator = Character.toString(header.separator());
-        if (row.startsWith("#")) {
-            return "If lines that start with # are comments, pass comment=# (%23 in a URL).";
+        String asComment = Preamble.commentCure(row);
+        if (asComment != null) {
+            return asComment;
         }
         if (row.contains("\\" + separator)
                 || row.contains("\\\"")

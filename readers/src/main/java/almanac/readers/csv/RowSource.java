@@ -1,5 +1,7 @@
 package almanac.readers.csv;
 
+import almanac.engine.port.SkippedLines;
+
 /** The rows of one chunk of a file, in any format. Methods throw {@link CsvFault}. Parquet's lines are its rows. */
 public interface RowSource {
     /** Moves to the next row, or returns false at the chunk's end. */
@@ -7,6 +9,11 @@ public interface RowSource {
 
     /** Those of the whole chunk, once it has ended. */
     int lines();
+
+    /** Those that it left out, counted from 0. Asked once, at the end. */
+    default SkippedLines skipped() {
+        return SkippedLines.NONE;
+    }
 
     int linesBeforeRow();
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A header and the first rows below it, checked for signs that reading them as they stand would be wrong. Each sign is
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
  */
 final class Sample {
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+    /** Not what stands for a missing value. */
+    private static final Pattern NAME = Pattern.compile("(?i)(?!(na|nan|null|none|unknown)$)\\p{L}[\\p{L}_ ]*");
+
     private static final Pattern QUOTED_AFTER_SPACE = Pattern.compile("(?s)[ \t]+\"[^\"]*\"[ \t]*");
     private static final String TRIM =
             " If they are padding, pass trim=true. If they belong to the values, pass trim=false.";
@@ -45,12 +49,73 @@ final class Sample {
             Cell name = names.get(column);
             Cell.Kind kind = name.kind();
             if (kind != null && isValue(column, kind)) {
-                throw header.fault(Problem.quote(name.text()) + " is " + kind.description
-                        + ", so this looks like a row and not a header. If the file has no header, name its columns,"
-                        + " as with columns=" + (names.size() == 1 ? "name" : "first,second,…")
-                        + ". If this is the header, pass skip_lines=" + (header.line() - 1) + ".");
+                throw likeRow(name, "is " + kind.description);
             }
         }
+    }
+
+    /**
+     * Weaker signs of the same: a value among other words, just where the next row has one, as in {@code 0.0.0.0
+     * ads.example.com}; or a domain with a rare ending on top of a list of domains.
+     */
+    @Nullable
+    CsvFault entryAsHeader() {
+        for (int column = 0; column < names.size() && !rows.isEmpty(); column++) {
+            Cell name = names.get(column);
+            List<Cell> words = name.quoted() ? List.of() : name.words();
+            List<Cell> below = rows.getFirst().cells().get(column).words();
+            for (int at = 0; at < Math.min(words.size(), below.size()); at++) {
+                Cell.Kind kind = kindOfWord(words, at, names.size());
+                if (kind != null
+                        && below.get(at).fits(kind)
+                        && (kind == Cell.Kind.NUMBER || !below.get(at).fits(Cell.Kind.NUMBER))) {
+                    return likeRow(name, "holds " + kind.description);
+                }
+                if (names.size() == 1 && words.get(at).mayBeDomain() && areMostlyDomains(at)) {
+                    return likeRow(name, "is like the domains below it");
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Whether some rows below this name, unquoted, could make it look like an entry. */
+    static boolean mayBeEntry(String name, int columns) {
+        List<Cell> words = new Cell(name, false).words();
+        return IntStream.range(0, words.size())
+                .anyMatch(at -> kindOfWord(words, at, columns) != null
+                        || (columns == 1 && words.get(at).mayBeDomain()));
+    }
+
+    /** Many names hold a number or a date, so those count only at the start of a list's line. */
+    private static Cell.@Nullable Kind kindOfWord(List<Cell> words, int at, int columns) {
+        Cell.Kind kind = words.get(at).kind();
+        boolean startsEntry = columns == 1 && at == 0 && !isYear(words.get(at).text());
+        return (kind == Cell.Kind.NUMBER || kind == Cell.Kind.DATE) && !startsEntry ? null : kind;
+    }
+
+    private boolean areMostlyDomains(int word) {
+        long domains = rows.stream()
+                .map(row -> row.cells().getFirst().words())
+                .filter(words -> word < words.size() && words.get(word).kind() == Cell.Kind.DOMAIN)
+                .count();
+        return 2 * domains >= rows.size();
+    }
+
+    /** Whether a word stands above nothing but numbers, addresses or the like, as only a header's does. */
+    boolean hasNameAboveValues() {
+        return !rows.isEmpty()
+                && IntStream.range(0, names.size())
+                        .anyMatch(
+                                column -> NAME.matcher(names.get(column).text()).matches()
+                                        && all(column, cell -> cell.kind() != null));
+    }
+
+    private CsvFault likeRow(Cell name, String why) {
+        return header.fault(Problem.quote(name.text()) + " " + why
+                + ", so this looks like a row and not a header. If the file has no header, name its columns,"
+                + " as with columns=" + (names.size() == 1 ? "name" : "first,second,…")
+                + ". If this is the header, pass skip_lines=" + (header.line() - 1) + ".");
     }
 
     private boolean isValue(int column, Cell.Kind kind) {

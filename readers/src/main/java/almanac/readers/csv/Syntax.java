@@ -3,14 +3,20 @@ package almanac.readers.csv;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Problem;
 import almanac.engine.port.CsvLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a file's cells are written.
  *
  * @param comment what comment lines start with, or empty if there are none
+ * @param skipsTrailing whether that mark starts a comment after a space too, if the client has said
  */
-record Syntax(String comment, boolean backslashes, boolean quotes, boolean trim) {
-    static final Syntax RFC_4180 = new Syntax("", false, true, false);
+record Syntax(String comment, @Nullable Boolean skipsTrailing, boolean backslashes, boolean quotes, boolean trim) {
+    static final Syntax RFC_4180 = new Syntax("", null, false, true, false);
+
+    boolean doubtsTrailing() {
+        return !comment.isEmpty() && skipsTrailing == null;
+    }
 
     static Syntax of(CsvLayout layout) {
         String comment = layout.comment();
@@ -18,8 +24,13 @@ record Syntax(String comment, boolean backslashes, boolean quotes, boolean trim)
             throw ErrorCode.INVALID_REQUEST.because("A comment can't start with " + Problem.quote(comment)
                     + ". Give 1 to 8 ASCII characters, without spaces or quotes. In a URL, write # as %23.");
         }
+        if (comment == null && layout.skipTrailingComments() != null) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "trailing_comments= needs the comments' mark. Give that with comment=.");
+        }
         return new Syntax(
                 comment == null ? "" : comment,
+                layout.skipTrailingComments(),
                 Boolean.TRUE.equals(layout.backslashes()),
                 !Boolean.FALSE.equals(layout.quotes()),
                 Boolean.TRUE.equals(layout.trim()));

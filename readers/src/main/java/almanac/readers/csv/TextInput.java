@@ -8,6 +8,7 @@ import almanac.engine.core.Problem;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.RowParser.Dialect;
+import almanac.engine.port.SkippedLines;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,8 @@ public final class TextInput implements AutoCloseable {
     /** Of the whole file. */
     public RowParser.Totals totals(int part, boolean endsInsideLine) {
         requireWhole(part);
-        return new RowParser.Totals(bytes, digests().sha256(), digester.head(), endsInsideLine);
+        return new RowParser.Totals(
+                bytes, digests().sha256(), digester.head(), endsInsideLine, SkippedLines.OfPart.NONE);
     }
 
     /** Once the file has ended. */

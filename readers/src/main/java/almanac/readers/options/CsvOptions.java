@@ -33,7 +33,8 @@ public final class CsvOptions {
                 choice(given, "escape", "backslash", "none"),
                 choice(given, "quote", "double", "none"),
                 given.flag("trim"),
-                choice(given, "report_lines", "skip", "keep"));
+                choice(given, "report_lines", "skip", "keep"),
+                choice(given, "trailing_comments", "skip", "keep"));
         return layout.equals(CsvLayout.UNSTATED) ? null : layout;
     }
 

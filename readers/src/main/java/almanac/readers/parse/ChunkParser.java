@@ -2,6 +2,7 @@ package almanac.readers.parse;
 
 import almanac.engine.port.LineNumbers;
 import almanac.engine.port.RowParser;
+import almanac.engine.port.SkippedLines;
 import almanac.format.rows.RowFile;
 import almanac.readers.csv.RowReader;
 import almanac.readers.csv.RowSource;
@@ -18,7 +19,7 @@ final class ChunkParser {
     private static final ThreadLocal<ChunkParser> PARSERS = ThreadLocal.withInitial(ChunkParser::new);
 
     /** Its rows' lines are counted from the chunk's start. */
-    record Parsed<T>(RowParser.Chunk<T> chunk, int lines) {}
+    record Parsed<T>(RowParser.Chunk<T> chunk, int lines, SkippedLines skipped) {}
 
     /** Reads whole rows from a text that it may change. */
     interface TextRows {
@@ -76,7 +77,7 @@ final class ChunkParser {
             handler.accept(records, position, rows - handedOver);
         }
         LineNumbers lines = new LineNumbers(jumps, Math.min(rows, rowsWithLines));
-        return new Parsed<>(new RowParser.Chunk<>(handler.finish(), rows, lines), reader.lines());
+        return new Parsed<>(new RowParser.Chunk<>(handler.finish(), rows, lines), reader.lines(), reader.skipped());
     }
 
     static void join(List<Slice> chunk, byte[] text) {

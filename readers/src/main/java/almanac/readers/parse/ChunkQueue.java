@@ -3,6 +3,7 @@ package almanac.readers.parse;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.FileFormat;
 import almanac.engine.port.RowParser;
+import almanac.engine.port.SkippedLines;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Slice;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +30,14 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
     private final TextMemory memory;
     private final FileFormat format;
     private final int part;
+    private final long firstLine;
     private final AtomicLong queuedBytes = new AtomicLong();
 
     /** The line on which the next chunk starts, once those before it are ready. */
     private CompletableFuture<Long> nextLine;
+
+    /** Counted from 0 at the first line. Only the stages of {@link #nextLine} touch it, one after the other. */
+    private SkippedLines skipped = SkippedLines.NONE;
 
     // Guarded by this.
     private final Deque<Ready<T>> ready = new ArrayDeque<>();
@@ -42,6 +48,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
         this.memory = memory;
         this.format = format;
         this.part = part;
+        this.firstLine = firstLine;
         nextLine = CompletableFuture.completedFuture(firstLine);
         end.whenComplete((_, failure) -> {
             if (failure != null) {
@@ -103,6 +110,7 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
                     new RowParser.Chunk<>(
                             chunk.value(), chunk.rows(), chunk.lines().plusLines(line)),
                     bytes));
+            skipped = skipped.plus(parsed.skipped().after(line - firstLine));
             return line + parsed.lines();
         }));
         nextLine.whenComplete((_, failure) -> {
@@ -113,8 +121,9 @@ final class ChunkQueue<T> implements RowParser.Reading<T> {
         });
     }
 
-    void finish(RowParser.Totals totals) {
-        nextLine.thenAccept(_ -> end.complete(totals));
+    /** The totals follow from the lines that the chunks skipped, counted from 0, and from how many lines they had in all. */
+    void finish(BiFunction<SkippedLines, Long, RowParser.Totals> totals) {
+        nextLine.thenAccept(line -> end.complete(totals.apply(skipped, line - firstLine)));
     }
 
     /** Fails after the chunks so far, unless one of them has an error of its own. */

@@ -9,6 +9,7 @@ import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
+import almanac.engine.port.SkippedLines;
 import almanac.format.cells.Schema;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Header;
@@ -85,7 +86,7 @@ final class CsvSource implements RowParser.Source {
 
     @Override
     public List<String> headerFor(Supplier<List<String>> tableColumns) {
-        return requireNonNull(header).namesFor(tableColumns, part);
+        return requireNonNull(header).namesFor(tableColumns);
     }
 
     @Override
@@ -110,7 +111,7 @@ final class CsvSource implements RowParser.Source {
         });
         run(rows, () -> {
             for (int column : columns.places().key()) {
-                columns.header().checkKey(column, part);
+                columns.header().checkKey(column);
             }
             resume(rows);
         });
@@ -285,7 +286,10 @@ final class CsvSource implements RowParser.Source {
             if (last || cutter.overflowed()) {
                 parse(cutter.takeAll());
                 cutter.checkEnd();
-                pipeline.finish(input.totals(part, input.endsInsideLine()));
+                RowParser.Totals totals = input.totals(part, input.endsInsideLine());
+                SkippedLines comments = cutter.takeComments();
+                Header top = requireNonNull(header);
+                pipeline.finish((skipped, lines) -> totals.with(top.skipped(comments, skipped, lines)));
                 return false;
             }
             parse(cutter.readyBytes() >= memory.gatherBytes() ? cutter.take() : List.of());

@@ -70,7 +70,7 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     private static void refuseCsvOptions(Dialect dialect) {
         boolean isJson = dialect.encoding().format() == FileFormat.JSONL;
         CsvLayout allowed =
-                new CsvLayout(isJson ? dialect.layout().columns() : null, null, null, null, null, null, null);
+                new CsvLayout(isJson ? dialect.layout().columns() : null, null, null, null, null, null, null, null);
         if (dialect.delimiter() != null
                 || !dialect.layout().equals(allowed)
                 || (!isJson && dialect.encoding().charset() != null)) {

@@ -91,7 +91,8 @@ final class ThreadedSource implements RowParser.Source {
         run(queue.end(), () -> {
             try {
                 requireNonNull(reader).readRows(places, handlers, queue);
-                queue.finish(input.totals(part, format == FileFormat.JSONL && input.endsInsideLine()));
+                RowParser.Totals totals = input.totals(part, format == FileFormat.JSONL && input.endsInsideLine());
+                queue.finish((_, _) -> totals);
             } catch (RuntimeException e) {
                 queue.failAfterChunks(e);
             }

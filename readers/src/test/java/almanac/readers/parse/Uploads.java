@@ -18,6 +18,7 @@ import almanac.engine.protocol.Duplicates;
 import almanac.format.cells.Cells;
 import almanac.format.cells.Schema;
 import almanac.format.keyed.Records;
+import almanac.readers.options.CsvOptions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -47,6 +49,15 @@ final class Uploads {
     static Dialect dialect(boolean gzip, @Nullable String delimiter, @Nullable String charset) {
         Encoding encoding = new Encoding(gzip ? Encoding.Compression.GZIP : Encoding.Compression.NONE, charset);
         return new Dialect(encoding, delimiter, CsvLayout.UNSTATED, false);
+    }
+
+    /** The options are written as in a URL, but not encoded. */
+    static Dialect dialect(String options) {
+        Map<String, String> query = Stream.of(options.split("&"))
+                .filter(pair -> !pair.isEmpty())
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+        return CsvOptions.dialect(query, Encoding.Compression.NONE);
     }
 
     static Body body(byte[] file, IntSupplier pieceBytes) {
@@ -153,7 +164,7 @@ final class Uploads {
     }
 
     static Dialect dialect(FileFormat format, @Nullable String columns) {
-        CsvLayout layout = new CsvLayout(columns, null, null, null, null, null, null);
+        CsvLayout layout = new CsvLayout(columns, null, null, null, null, null, null, null);
         return new Dialect(new Encoding(Encoding.Compression.NONE, null, format), null, layout, false);
     }
 

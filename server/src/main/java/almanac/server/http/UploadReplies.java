@@ -5,6 +5,7 @@ import static almanac.server.http.Reply.fields;
 import almanac.engine.catalog.Ids;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Page;
+import almanac.engine.port.SkippedLines;
 import almanac.engine.protocol.Outcome;
 import almanac.engine.protocol.Upload;
 import almanac.engine.protocol.UploadResult;
@@ -36,6 +37,16 @@ final class UploadReplies {
         if (result.schema() != null) {
             reply.put("previous_rows", result.previousRows());
             KeyFields.write(result.schema(), reply);
+        }
+        SkippedLines skipped = result.skipped();
+        if (skipped != null) {
+            reply.put(
+                    "skipped_lines",
+                    fields(
+                            "count",
+                            skipped.count(),
+                            "first",
+                            skipped.first().stream().map(UploadReplies::line).toList()));
         }
         reply.put("rebased_edits", result.edits().rebased());
         reply.put("kept_edits", result.edits().kept());
@@ -107,6 +118,16 @@ final class UploadReplies {
             }
         }
         return new Page<>(edits, page.next());
+    }
+
+    private static Map<String, Object> line(SkippedLines.Line at) {
+        return fields(
+                "part",
+                at.part(),
+                "line",
+                at.line(),
+                "reason",
+                at.reason().name().toLowerCase(Locale.ROOT));
     }
 
     private static Map<String, Object> state(long upload, Upload.State state, long base) {

@@ -60,7 +60,8 @@ final class UploadRoutes {
         "escape",
         "quote",
         "trim",
-        "report_lines"
+        "report_lines",
+        "trailing_comments"
     };
 
     private final Engine engine;
