@@ -1,7 +1,7 @@
-# An edit can settle up to 3 s before `settle_hours` have passed
+# An edit could settle seconds before `settle_hours` had passed
 
 Names: settling-seconds-early
-State: open
+State: fixed
 
 ## Who found it
 
@@ -15,19 +15,19 @@ The committers were paused for 2.5 s, and an odd file that repeats an edit came 
 
 A node counts the shared time from when it heard of the horizon's last move, and [stays in step](restarted-clock-settles-early.md) if that was up to 3 s late. An agreement that it dates then looks that much older. The released builds had no such bound at all.
 
+Nor was 3 s a bound. Each move was compared only with the one before, so three moves that were heard 2.5, 5 and 7.5 s late left a node in step.
+
 ## Fix
 
-None. Two were reasoned through, and not built:
+A node adds up all that its time has lost since it last set the horizon itself. That sum is its doubt, and above 3 s it sets the horizon again. An agreement is dated at the latest that the time
+may be, and its hours must have passed by the earliest. At `settle_hours=0` nothing waits.
 
-- Settling 3 s later. Every edit would then be held past `settle_hours`, which breaks the other half of the rule always, where this needs a fault.
-- Moving the horizon for each upload, so that its time is exact. All uploads would contend for one record, and each would take its delay off the time by which history expires.
-
-For a while docs/promises.md gave the 3 s as part of the promise. It now names this bug.
+A fixed wait of 3 s was dropped. It would hold every edit that long, where the doubt of a calm cluster is its swaps' round trips, and it would not have covered delays that add up.
 
 ## Cost
 
-None.
+An edit settles late by the doubts of two uploads, 6 s at most. No format changes.
 
 ## Test
 
-`SettlingTimeTest.oddFileThatComesAgainInTheLastSecondOfTheHoursCostsNoEdit`, which is expected to fail.
+`SettlingTimeTest.oddFileThatComesAgainInTheLastSecondOfTheHoursCostsNoEdit`. Both cases failed before the fix.

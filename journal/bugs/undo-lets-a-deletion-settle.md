@@ -22,8 +22,7 @@ An undo or a restore notes it for each later deletion whose key the returning fi
 
 ## Cost
 
-One note for each such deletion, in the existing format. It hides the key's restored notes. So if the key was a deletion in the restored version too, its count is taken to be full,
-and it won't settle even if it is deleted once more; `clear` ends it. If a file had taken over an edit of that row, the value from before that is forgotten.
+One note for each such deletion, in the existing format. It hides the key's restored notes, which made [another bug](deletion-never-settles-after-an-undo.md).
 
 ## Test
 

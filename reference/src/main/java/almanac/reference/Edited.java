@@ -34,7 +34,7 @@ public record Edited(
     public Edited put(long version, Map<String, String> whole, @Nullable Map<String, String> fileRow) {
         Map<String, Place> held = written(version, whole, fileRow);
         held.put(Place.ROW, written(version, Place.ROW, whole, fileRow));
-        return new Edited(whole, held, met, Deletion.NONE, version, version);
+        return new Edited(whole, held, met, Deletion.endedAt(version), version, version);
     }
 
     /** The row must be there. */
@@ -50,7 +50,7 @@ public record Edited(
     }
 
     public Edited clear(long version, @Nullable Map<String, String> fileRow) {
-        return new Edited(fileRow, Map.of(), met, Deletion.NONE, version, version);
+        return new Edited(fileRow, Map.of(), met, Deletion.endedAt(version), version, version);
     }
 
     /** As if the edits after a version had been made over that row of the file, and no upload had met them yet. */

@@ -51,7 +51,7 @@ final class KeyMeeting {
     private void sort(String name, Place place) {
         boolean isLater = place.version() > incoming.base();
         if (name.equals(Place.ROW) || incoming.columns().contains(name)) {
-            (isLater ? later : earlier).put(name, place.succeeding(before.met().get(name), inFile(name)));
+            (isLater ? later : earlier).put(name, place.succeeding(before.met().get(name)));
             return;
         }
         boolean stays = isLater
@@ -128,18 +128,15 @@ final class KeyMeeting {
         boolean isLater = source.isDeletion() ? !later.isEmpty() || replaced : before.editedAt() > incoming.base();
         // Only a patch leaves in force a deletion that comes back, and so stays whole.
         boolean overFile = emptied || replaced && source.row() == null;
-        // The file that comes back has a key that the last one lacked when it was deleted.
-        boolean staysOfNothing =
-                isLater && before.isDeletion() && before.deletion().ofNothing() && fileRow != null;
-        Deletion ofLater = staysOfNothing
-                ? new Deletion(source.isDeletion() ? 2 : 0, true)
-                : source.deletion().saved(fileRow == null);
+        // A later deletion repeats the one that comes back, unless a put or a clear came between them.
+        Deletion repeated = before.deletion().since() > incoming.base() ? Deletion.NONE : source.deletion();
+        Deletion ofLater = repeated.saved(fileRow == null || before.deletion().ofNothing());
         Edited after = (isLater ? before : source)
                 .over(
                         held.isEmpty() ? fileRow : orWhole(overFile ? fileRow : source.row()),
                         incoming.columns(),
                         held,
-                        staysOfNothing ? Map.of() : source.met(),
+                        source.met(),
                         isLater ? ofLater : source.deletion());
         countOverwritten(earlier, after);
         return after;

@@ -8,20 +8,22 @@ import org.jspecify.annotations.Nullable;
  * A cell that an edit holds, or its row's presence or absence. A null value is "absent".
  *
  * @param version that of the edit
- * @param compared what the file had that the next one is compared with; during an agreement, what was there before it
+ * @param previous what the previous file had. One with a declared base that repeats the edit doesn't count
+ * @param before what was there before the agreement in force, or will have been before the next one
  * @param agreedMillis when the agreement in force began
  */
 public record Place(
         @Nullable String value,
         long version,
-        @Nullable String compared,
+        @Nullable String previous,
+        @Nullable String before,
         @Nullable Long agreedMillis,
         boolean clashes) {
     /** Names the place of the row itself. No column has this name. */
     public static final String ROW = "";
 
     static Place written(@Nullable String value, long version, @Nullable String inFile) {
-        return new Place(value, version, inFile, null, false);
+        return new Place(value, version, inFile, inFile, null, false);
     }
 
     static @Nullable String valueIn(@Nullable Map<String, String> row, String place) {
@@ -32,26 +34,26 @@ public record Place(
         return Objects.equals(value, other);
     }
 
-    /** A value that the last file took over, that was saved again and that this file has too keeps what was there before. */
-    Place succeeding(@Nullable Place met, @Nullable String inFile) {
-        return met != null && met.version != version && value != null && met.has(value) && has(compared) && has(inFile)
-                ? new Place(value, version, met.compared, agreedMillis, clashes)
+    /** A value that the last file took over and that was saved again keeps, for its next agreement, what was there before. */
+    Place succeeding(@Nullable Place met) {
+        return met != null && met.version != version && met.has(value) && has(previous)
+                ? new Place(value, version, previous, met.before, agreedMillis, clashes)
                 : this;
     }
 
     /** Whether a file with this value ends the edit by the rule's first two lines. */
     boolean settles(@Nullable String inFile, long nowMillis, long settleMillis) {
         return agreedMillis != null
-                && (has(inFile) ? nowMillis - agreedMillis >= settleMillis : !Objects.equals(compared, inFile));
+                && (has(inFile) ? nowMillis - agreedMillis >= settleMillis : !Objects.equals(before, inFile));
     }
 
     /** After a file that did not settle it. */
     Place meet(@Nullable String inFile, long nowMillis) {
         if (has(inFile)) {
-            return new Place(value, version, compared, Objects.requireNonNullElse(agreedMillis, nowMillis), false);
+            return new Place(value, version, inFile, before, Objects.requireNonNullElse(agreedMillis, nowMillis), false);
         }
-        boolean stands = agreedMillis == null && !clashes && Objects.equals(compared, inFile);
-        return new Place(value, version, inFile, null, !stands);
+        boolean stands = agreedMillis == null && !clashes && Objects.equals(previous, inFile);
+        return new Place(value, version, inFile, inFile, null, !stands);
     }
 
     /** After the upload that it raced. */

@@ -40,7 +40,7 @@ public final class HeadStart implements AutoCloseable {
         this.node = node;
         this.upload = upload;
         this.staging = staging;
-        this.mayBegin = !upload.options().dryRun() && upload.terms(0).earlier() == Terms.Earlier.STAND;
+        this.mayBegin = !upload.options().dryRun() && upload.earlier() == Terms.Earlier.STAND;
     }
 
     /** Another chunk of the file has come. */
@@ -103,6 +103,6 @@ public final class HeadStart implements AutoCloseable {
                 && !upload.isRestore()
                 && !upload.options().dryRun()
                 && node.settings().pastUploads() > 0;
-        return Rebased.nothing(upload.terms(node.clock().millisInStep()), reportMayStop);
+        return Rebased.nothing(upload.terms(node.clock().read()), reportMayStop);
     }
 }

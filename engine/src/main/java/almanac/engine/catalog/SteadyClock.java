@@ -8,19 +8,26 @@ import almanac.engine.port.Scheduler;
  * last moved. It loses the time in which no cleaner ran. Tasks only.
  */
 public final class SteadyClock {
-    /** How late a node may hear of a move, and still be in step. */
-    private static final long SLACK_MILLIS = 3000;
+    /** A node that may be further behind than this sets the time before it dates anything. */
+    private static final long MOST_DOUBT_MILLIS = 3000;
 
     /** The cleaner moves the horizon more often than this. After longer, another node may have set the time back unheard. */
     private static final long LONGEST_ALONE_MILLIS = 60_000;
 
     private static final int ATTEMPTS = 20;
 
+    /** No later reading, of any node, exceeds {@code millis} by more than the time between them and {@code doubtMillis}. */
+    public record Reading(long millis, long doubtMillis) {}
+
     private final Scheduler scheduler;
     private final Catalog catalog;
     private long elapsedMillis;
     private long seenAtMillis;
-    private boolean inStep;
+
+    /** All that this node's time has lost since it last set the horizon. Delays that are each small add up. */
+    private long doubtMillis;
+
+    private boolean hasSetHorizon;
 
     public SteadyClock(Scheduler scheduler, Catalog catalog) {
         this.scheduler = scheduler;
@@ -30,7 +37,7 @@ public final class SteadyClock {
         catalog.onChange(key -> {
             if (key.equals(horizon)) {
                 long moved = Horizon.of(catalog).elapsedMillis();
-                inStep &= millis() - moved <= SLACK_MILLIS;
+                doubtMillis = Math.max(0, doubtMillis + millis() - moved);
                 elapsedMillis = moved;
                 seenAtMillis = scheduler.monotonicMillis();
             }
@@ -42,12 +49,9 @@ public final class SteadyClock {
         return elapsedMillis + scheduler.monotonicMillis() - seenAtMillis;
     }
 
-    /**
-     * A time to date something with: no later reading, of any node, exceeds it by more than the time between them and a few
-     * seconds. A node that may be behind first sets the horizon to its own time, so this may wait for a swap.
-     */
-    public long millisInStep() {
-        for (int attempt = 0; !inStep || scheduler.monotonicMillis() - seenAtMillis > LONGEST_ALONE_MILLIS; attempt++) {
+    /** A time to date something with. A node that may be far behind first sets the horizon, so this may wait for a swap. */
+    public Reading read() {
+        for (int attempt = 0; !isInStep(); attempt++) {
             if (attempt == ATTEMPTS) {
                 throw ErrorCode.UNAVAILABLE.because("The pointer service answers too slowly. Try again.");
             }
@@ -57,9 +61,16 @@ public final class SteadyClock {
             // A conflict may be with this very swap.
             if (catalog.swap(new Transaction().replace(catalog.read(Horizon.FAMILY, ""), own))
                     || own.equals(Horizon.of(catalog))) {
-                inStep = scheduler.monotonicMillis() - askedAtMillis <= SLACK_MILLIS;
+                hasSetHorizon = true;
+                doubtMillis = scheduler.monotonicMillis() - askedAtMillis;
             }
         }
-        return millis();
+        return new Reading(millis(), doubtMillis);
+    }
+
+    private boolean isInStep() {
+        return hasSetHorizon
+                && doubtMillis <= MOST_DOUBT_MILLIS
+                && scheduler.monotonicMillis() - seenAtMillis <= LONGEST_ALONE_MILLIS;
     }
 }

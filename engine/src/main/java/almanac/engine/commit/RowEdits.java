@@ -165,11 +165,15 @@ final class RowEdits {
         return new Saved(entries, fileRows);
     }
 
-    /** Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count. */
+    /**
+     * Only notes count the uploads that have had a deleted key, and a repeated deletion keeps that count. An undo may bring
+     * back those of an earlier base.
+     */
     private boolean readsEntry(Edit edit) {
+        boolean mayCount = !table.base().notes().isEmpty() || !table.base().past().isEmpty();
         return edit.readsRow()
                 || edit.unchangedSince() != null
-                || (edit.op() == Edit.Op.DELETE && !table.base().notes().isEmpty());
+                || (edit.op() == Edit.Op.DELETE && mayCount);
     }
 
     private <T> CompletableFuture<Map<Key, T>> meanwhile(Set<Key> keys, Supplier<Map<Key, T>> read) {
@@ -238,11 +242,7 @@ final class RowEdits {
         Entry current = before == null || !builds ? Entry.clear(0, cellCount) : before.entry(cellCount, file);
         checkCondition(edit, edit.readsRow() ? current.over(file) : null);
         Entry entry = switch (edit.op()) {
-            case DELETE ->
-                Entry.delete(
-                        version,
-                        current.presence() == Entry.Presence.ABSENT ? current.rowVersion() : version,
-                        cellCount);
+            case DELETE -> current.deleted(version, table.base().version());
             case CLEAR -> Entry.clear(version, cellCount);
             case PUT -> Entry.put(version, wholeRow(cells));
             case PATCH -> patch(current, file, cells);

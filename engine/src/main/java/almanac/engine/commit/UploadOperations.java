@@ -132,7 +132,7 @@ final class UploadOperations {
             rebased = rebase(
                     upload,
                     file.built(),
-                    Rebased.nothing(upload.terms(node.clock().millisInStep()), /* reportMayStop= */ false));
+                    Rebased.nothing(upload.terms(node.clock().read()), /* reportMayStop= */ false));
         } catch (TooWideException _) {
             return null;
         } catch (AlmanacException e) {

@@ -14,6 +14,7 @@ import almanac.engine.core.Problem;
 import almanac.engine.core.Request;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;
+import almanac.engine.catalog.SteadyClock;
 import almanac.engine.history.History;
 import almanac.engine.rebase.Merged;
 import almanac.engine.rebase.Replacement;
@@ -190,16 +191,24 @@ public record Upload(
         return new Upload(id, table, kind, request, options, options.overwrites(settings), inForce, chosen, progress);
     }
 
-    /** On which it meets the table's edits, once its file has arrived at that time. */
-    public Terms terms(long nowMillis) {
+    /** What becomes of the edits at or before its base. */
+    public Terms.Earlier earlier() {
         Terms.Earlier unlessOverwritten = options.base() != null ? Terms.Earlier.STAY_IF_REPEATED : Terms.Earlier.STAND;
-        Terms.Earlier earlier = overwrite ? Terms.Earlier.END : unlessOverwritten;
+        return isRestore() ? Terms.Earlier.GIVE_WAY : overwrite ? Terms.Earlier.END : unlessOverwritten;
+    }
+
+    /**
+     * On which it meets the table's edits, once its file has arrived at that time. So that no edit settles early, an agreement
+     * begins at the latest that the time may be, and its hours must have passed by the earliest.
+     */
+    public Terms terms(SteadyClock.Reading now) {
+        double settleMillis = policy.effectiveSettleHours() * 3_600_000;
         return new Terms(
                 base,
-                isRestore() ? Terms.Earlier.GIVE_WAY : earlier,
+                earlier(),
                 policy.effectiveOnClash(),
-                Math.round(policy.effectiveSettleHours() * 3_600_000),
-                nowMillis);
+                settleMillis == 0 ? 0 : Math.round(settleMillis + now.doubtMillis()),
+                now.millis() + now.doubtMillis());
     }
 
     public Upload at(Progress next) {

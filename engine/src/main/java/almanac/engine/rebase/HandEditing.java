@@ -179,8 +179,7 @@ public final class HandEditing {
         if (reversesRow || !contested.isEmpty()) {
             note(new String(change.key(), UTF_8), contested, now, after);
         } else if (after == null) {
-            long since = entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version;
-            entries.add(key, Entry.delete(version, since, columns.size()));
+            entries.add(key, entry.deleted(version, table.base().version()));
         } else {
             // A row that a later upload took out comes back whole, since no upload drops an edit.
             add(

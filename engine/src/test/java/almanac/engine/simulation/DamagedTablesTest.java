@@ -420,7 +420,7 @@ class DamagedTablesTest {
                     record.get(),
                     List.of(record.unchanged()),
                     Replacement.of(table.schema(), List.of(), table.base().file()),
-                    Rebased.nothing(record.get().terms(node.nowMillis()), false),
+                    Rebased.nothing(record.get().terms(node.clock().read()), false),
                     null);
         });
     }

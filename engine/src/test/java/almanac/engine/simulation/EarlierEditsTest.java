@@ -64,6 +64,10 @@ class EarlierEditsTest {
                 "put returned put odd",
                 "put odd put odd put odd",
                 "put odd put returned odd",
+                "put odd put returned returned purge odd",
+                "put odd put returned put odd",
+                "put odd cut delete undo put odd",
+                "put odd cut delete undo purge put odd",
                 "put odd delete put odd wait",
                 "put odd put purge odd",
                 "put odd clear purge put odd"
@@ -84,11 +88,13 @@ class EarlierEditsTest {
             String[] usual = {"id,a", "changed,usual"};
             String[] odd = {"id,a", "added,saved", "changed,saved"};
             Runnable put = () -> keys.forEach(key -> scene.put(key, "a=saved"));
-            scene.replace("", usual);
+            UploadResult last = scene.replace("", usual);
             for (String step : steps.split(" ")) {
                 switch (step) {
                     case "put" -> put.run();
                     case "odd" -> scene.replace("", odd);
+                    case "cut" -> last = scene.replace("", "id,a", "other,1");
+                    case "undo" -> scene.undo(last);
                     case "returned" ->
                         scene.replace("base=" + scene.ledger.now().version(), odd);
                     case "delete" -> keys.forEach(scene::delete);
@@ -107,6 +113,37 @@ class EarlierEditsTest {
             scene.replace("", usual);
 
             assertThat(scene.rows()).containsExactly("added,saved", "changed,saved");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void editThatIsSavedAgainClashesWithTheOldValueHoweverManyExportsCameBack(int exports) {
+        Scene.small(scene -> {
+            String[] usual = {"id,a", "changed,usual"};
+            String[] agreeing = {"id,a", "added,saved", "changed,saved"};
+            Runnable save = () -> List.of("added", "changed").forEach(key -> scene.put(key, "a=saved"));
+            scene.replace("", usual);
+            save.run();
+            scene.replace("", agreeing);
+            save.run();
+            for (int export = 0; export < exports; export++) {
+                scene.replace("base=" + scene.ledger.now().version(), agreeing);
+            }
+
+            assertThat(scene.replace("on_clash=file", usual).edits().clashes()).isEqualTo(2);
+            assertThat(scene.rows()).containsExactly("changed,usual");
+        });
+    }
+
+    @Test
+    void hoursBeyondAnyClockSettleNothing() {
+        Scene.small(scene -> {
+            scene.replace("", "id,a", "x,1");
+            new ScriptedTable(scene).setSettleHours(1e30);
+            scene.patch("x", "a=2");
+            Stream.of("x,2", "x,2", "x,1").forEach(row -> scene.replace("", "id,a", row));
+            assertThat(scene.rows()).containsExactly("x,2");
         });
     }
 

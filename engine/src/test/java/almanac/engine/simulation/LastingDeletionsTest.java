@@ -18,10 +18,12 @@ import almanac.format.cells.KeyHash;
 import almanac.format.keyed.Run;
 import almanac.format.snapshot.Snapshot;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion ends by the rule or by an edit, and never with age. */
@@ -151,6 +153,38 @@ class LastingDeletionsTest {
             scene.replace("", file(2, "1"));
 
             assertThat(scene.rows()).containsExactly("k0,1");
+        });
+    }
+
+    /** Two uploads with the key against a deletion keep it for good. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, delete without delete undo delete",
+        "true, delete with without delete undo delete",
+        "false, delete with without delete undo delete with",
+        "false, delete with with without delete undo delete",
+        "true, delete with with put delete without delete undo delete",
+        "false, delete with with with delete undo",
+        "true, delete with with with put delete undo",
+        "true, delete with with with clear delete delete undo",
+        "false, delete with with overwrite delete undo",
+        "true, delete with with overwrite put delete undo"
+    })
+    void undoLeavesADeletionTheCountThatItHasWithoutTheUndoneUpload(boolean settles, String steps) {
+        Scene.small(scene -> {
+            UploadResult last = scene.replace("", file(2, "1"));
+            new ScriptedTable(scene).setSettleHours(0);
+            for (String step : (steps + " without without with").split(" ")) {
+                switch (step) {
+                    case "with" -> last = scene.replace("", file(2, "1"));
+                    case "without" -> last = scene.replace("", file(1, "1"));
+                    case "overwrite" -> last = scene.replace("overwrite_edits=true", file(2, "1"));
+                    case "undo" -> scene.undo(last);
+                    default -> scene.send(scene.edit(TABLE, Edit.Op.valueOf(step.toUpperCase(Locale.ROOT)), "k1"));
+                }
+            }
+
+            assertThat(scene.rows().contains("k1,1")).isEqualTo(settles);
         });
     }
 

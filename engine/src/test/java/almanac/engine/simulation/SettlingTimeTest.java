@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.core.Caller;
 import almanac.engine.core.EditPolicy;
 import almanac.engine.core.Role;
-import almanac.reference.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,9 +47,10 @@ class SettlingTimeTest {
         });
     }
 
-    @Test
-    @KnownBug("settling-seconds-early")
-    void oddFileThatComesAgainInTheLastSecondOfTheHoursCostsNoEdit() {
+    /** Each time, the nodes hear of the time 2.5 s later than the time before. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void oddFileThatComesAgainInTheLastSecondOfTheHoursCostsNoEdit(int delays) {
         Scene.small(scene -> {
             long settleMillis = Scene.HOUR_MILLIS / 20;
             scene.front = allButTheCleaner(scene).getLast();
@@ -61,11 +60,14 @@ class SettlingTimeTest {
                     .configure(
                             Scene.TABLE, new Caller("admin", "hours"), null, null, new EditPolicy(null, 0.05, null)));
             scene.patch("x", "a=2");
-            Network.Hold listings = scene.network.holdRequests(Scene.starting("list "));
-            scene.outside.sleep(scene.cluster.settings.cleaningMillis());
-            allButTheCleaner(scene).forEach(machine -> machine.life.pause(2500));
-            listings.release();
-            scene.outside.sleep(2600);
+            for (int delay = 1; delay <= delays; delay++) {
+                long lateMillis = delay * 2500L;
+                Network.Hold listings = scene.network.holdRequests(Scene.starting("list "));
+                scene.outside.sleep(scene.cluster.settings.cleaningMillis());
+                allButTheCleaner(scene).forEach(machine -> machine.life.pause(lateMillis));
+                listings.release();
+                scene.outside.sleep(lateMillis + 100);
+            }
 
             long endMillis = scene.cluster.world.nowMillis() + settleMillis;
             upload.accept("x,2");

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * place follows the file. {@link EntryBytes} has the stored form. Nobody changes the arrays.
  *
  * @param version the last edit of the key
- * @param rowVersion the put that holds the presence, the first of an unbroken series of deletions, or the last clear
+ * @param rowVersion the put that holds the presence, or the last clear. For a deletion, a version that no deletion of
+ *     its unbroken series precedes, and that no put or clear follows
  * @param cellVersions for each cell, the edit that holds it, or 0
  * @param cells null where the file's cell shows. A row that the file lacks keeps copies here of those that aren't held
  */
@@ -31,7 +32,7 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
         return new Entry(version, Presence.PRESENT, version, versions, row.cells());
     }
 
-    /** {@code sinceVersion} is the first of the deletions that this one repeats, or its own. */
+    /** {@code sinceVersion} is its {@link #rowVersion}. */
     public static Entry delete(long version, long sinceVersion, int cellCount) {
         return new Entry(version, Presence.ABSENT, sinceVersion, new long[cellCount], new byte[cellCount][]);
     }
@@ -50,6 +51,18 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
             versions[cell] = patchVersion;
         });
         return new Entry(patchVersion, presence, rowVersion, versions, patched);
+    }
+
+    /** A deletion that follows this entry. The table's base is of {@code baseVersion}, so all that it notes is older. */
+    public Entry deleted(long deleteVersion, long baseVersion) {
+        long since = presence == Presence.ABSENT ? rowVersion : Math.max(rowVersion, baseVersion);
+        return delete(deleteVersion, since, cells.length);
+    }
+
+    /** This deletion, applied to an entry that comes back. It repeats that one, unless a put or a clear after the base ended it. */
+    Entry deletionOver(Entry restored, long base) {
+        boolean repeats = restored.presence == Presence.ABSENT && rowVersion <= base;
+        return delete(version, repeats ? restored.rowVersion : version, restored.cells.length);
     }
 
     /** The last put, delete or clear, or 0. */

@@ -252,7 +252,7 @@ public final class Notes {
     @Nullable
     Note lasting(int place) {
         Note note = notes[place - ROW];
-        return hasNotes && deletedAt == 0 && note.version > 0 && note.before != null ? note : null;
+        return hasNotes && note.version > 0 && note.version != deletedAt && note.before != null ? note : null;
     }
 
     /** Writes one key's notes after another. They start like an {@link Entry}, with a number and a version. */

@@ -259,7 +259,10 @@ public final class RebaseRule {
             if (!agrees || terms.earlier() != Terms.Earlier.STAY_IF_REPEATED) {
                 return Verdict.ENDS;
             }
-            if (!note.isBlank() || !compared.wasBefore(fresh.bytes, file)) {
+            if (former != null) {
+                // That value is only for the next agreement, so its note stays that of the former edit.
+                next.set(former.version, false, Notes.NO_AGREEMENT, former);
+            } else if (!note.isBlank() || !compared.wasBefore(fresh.bytes, file)) {
                 next.set(version, note.clash, note.agreedMillis, compared);
             }
             return Verdict.STAYS;
@@ -305,15 +308,19 @@ public final class RebaseRule {
         }
         notesDeletion = verdict == Verdict.STAYS;
         if (outranksRestoredNotes()) {
-            // The count of a deletion that comes back is in the notes that these hide, so it is taken to be full.
-            boolean repeatsRestored = restored.exists()
-                    && restored.toValue()
-                                    .entry(sources.length, fresh.toRow(sources.length))
-                                    .presence()
-                            == Presence.ABSENT;
-            uploadsWithKey = repeatsRestored ? UPLOADS_THAT_FIX_A_DELETION : 0;
+            uploadsWithKey = uploadsAgainstRestored();
         }
         return verdict;
+    }
+
+    /** The count of the deletion that comes back, if the key's deletion repeats it. */
+    private int uploadsAgainstRestored() {
+        if (!restored.exists()) {
+            return 0;
+        }
+        Entry returning = restored.toValue().entry(sources.length, fresh.toRow(sources.length));
+        long since = now.toEntry().deletionOver(returning, terms.base()).rowVersion();
+        return knownToRestored.deletedAt >= since ? knownToRestored.uploadsWithKey : 0;
     }
 
     /** A file that comes back still counts as having the rows that a purge took out of it. */
@@ -338,8 +345,8 @@ public final class RebaseRule {
         if (notesDeletion) {
             written.addDeletion(uploadsWithKey, keyWasAbsent);
         }
-        if (outranksRestoredNotes() && !fresh.isRow()) {
-            written.addErasedRow(knownToRestored.erasedRow.toValue().bytes());
+        if (outranksRestoredNotes()) {
+            keepWhatLastsOfRestoredNotes();
         }
         kept = false;
         if (verdicts.row == Verdict.STAYS) {
@@ -358,6 +365,18 @@ public final class RebaseRule {
                 && (verdicts.row == Verdict.STAYS || now.presence == Presence.FREE)
                 && staying == now.filled
                 && (fresh.isRow() || staying == sources.length || now.presence == Presence.ABSENT);
+    }
+
+    private void keepWhatLastsOfRestoredNotes() {
+        if (!fresh.isRow()) {
+            written.addErasedRow(knownToRestored.erasedRow.toValue().bytes());
+        }
+        for (int place = Notes.ROW; place < sources.length; place++) {
+            Note lasting = knownToRestored.lasting(place);
+            if (lasting != null) {
+                written.add(place, lasting);
+            }
+        }
     }
 
     private void note(int place, long edit) {

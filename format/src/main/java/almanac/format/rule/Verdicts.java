@@ -62,9 +62,7 @@ final class Verdicts {
         } else if (restored != null && now.presence() == Presence.PRESENT) {
             entry = withReturningCells(restored, entry);
         } else if (restored != null && now.presence() == Presence.ABSENT) {
-            // The restored notes count the uploads against the restored deletion, which this one now repeats.
-            long since = restored.presence() == Presence.ABSENT ? restored.rowVersion() : now.version();
-            entry = Entry.delete(now.version(), since, sources.length);
+            entry = now.deletionOver(restored, base);
         }
         boolean lacksRow = now.rowEditedAt() <= base ? left == null : fresh == null;
         if (lacksRow && entry.presence() != Presence.ABSENT && entry.holdsAnything() && before != null) {

@@ -47,8 +47,7 @@ class RebaseRuleTest {
         void edit(Row row, int cell) {
             version++;
             if (row == null) {
-                entry = Entry.delete(
-                        version, entry.presence() == Entry.Presence.ABSENT ? entry.rowVersion() : version, 2);
+                entry = entry.deleted(version, version);
             } else {
                 entry = cell < 0 || row() == null
                         ? Entry.put(version, row)
