@@ -1,7 +1,7 @@
-# An edit that only repeats an odd file ends if that file is sent again
+# An edit that only repeated an odd file ended in silence
 
-Names: core1-1-first-save
-State: open
+Names: edit-that-repeats-an-odd-file, core1-1-first-save
+State: fixed
 
 ## Who found it
 
@@ -17,7 +17,10 @@ The table knows only its last file. To it, these steps are those of an edit that
 
 ## Fix
 
-None is possible within the rule, which itself asks for this result. The second odd file has what the edit wrote, so it agrees. What was there before that agreement is 9.99. The usual file has
+The edit still ends, but not in silence. An upload counts `settled_edits`, the rows in which a place settled and got another value, and lists them with both values. An undo brings them back.
+An edit that settles on its own value isn't counted, since on a table whose source takes over its edits that would list millions of rows in which nothing happened.
+
+Keeping the edit isn't possible within the rule, which itself asks for this result. The second odd file has what the edit wrote, so it agrees. What was there before that agreement is 9.99. The usual file has
 "neither that nor what was there before the agreement", so the edit settles. The same five requests come from a source that really went from 12.00 to 9.99 and back, where that result is wanted.
 The rule's guarantee, "file F, edits, any file X, then F again", is for edits that come before X, and holds.
 
@@ -31,12 +34,16 @@ Three ways round it were looked at:
 A fourth was reasoned through later: hold such a place for `settle_hours` only if the table's file changed at all within those hours. That passes the worked history. But the files F, G, G and H, with
 a put after the first G, would then clash where the rule settles, so it trades this loss for a wrong row.
 
-For a while docs/promises.md limited its promise to edits saved before the odd file. That was no fix. The promise is back in full, and names this bug.
+A fifth narrows that: remember F's value for `settle_hours` after the file changed it, and clash only if H has exactly that value. It passes the worked histories, by reading. But a price that
+the source really lowers for a morning would then stay low for good, where the rule's second line says that it follows the file. It also needs the file before the last through purges and expired history. It was not built.
+
+So the promise about odd files is the rule's own: it covers the edits that were saved before the odd file.
 
 ## Cost
 
-None.
+One more count in an upload's stored outcome, and one bit in a row of its report. An outcome that 0.2.0 saved reads as 0.
 
 ## Test
 
-`EarlierEditsTest.oddFileCostsNoEditThatFirstRepeatsItBetweenItsSendings`, which is expected to fail.
+`EarlierEditsTest.editThatFirstRepeatsAnOddFileIsCountedWhenTheUsualFileSettlesIt` replaces the expected failure that asked for the edit to stay.
+`RebaseRuleTest.heldPlaceChangesExactlyWhenItsRowIsCountedAsSettled` holds that for random histories, and `UploadsTest` and `CommandsTest` for the reply, the listing and the command line.

@@ -124,6 +124,18 @@ class CommandsTest {
     }
 
     @Test
+    void anEditThatSettlesOnANewValueIsTold() throws Exception {
+        almanac.write("agreeing.csv", "sku,price\na,1\n");
+        almanac.write("moved.csv", "sku,price\na,2\n");
+        almanac.ok("upload acme/settled agreeing.csv");
+        cluster.client().table("acme/settled").patch("a", Map.of("price", "1"));
+        almanac.ok("upload acme/settled agreeing.csv");
+
+        assertThat(almanac.ok("upload acme/settled moved.csv").out())
+                .contains("1 settled. To list them: almanac uploads edits acme/settled", "In 1 row an edit settled");
+    }
+
+    @Test
     void conditionsAndIdempotencyKeysGuardAnEdit() throws Exception {
         almanac.ok("table create acme/guards sku price");
         String first = "put acme/guards a price=1 --if-absent --idempotency-key once --json";

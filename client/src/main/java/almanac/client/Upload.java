@@ -81,7 +81,7 @@ public final class Upload {
         return transport.json(Call.write("DELETE", path), "state");
     }
 
-    /** The edits that the upload rebased, kept or overwrote. */
+    /** The edits that the upload rebased, kept, overwrote or settled. */
     public Page<UploadEdit> edits(Paging paging) {
         return Page.read(transport, () -> Call.get(path + "/edits").lengthy(), paging, "edits", UploadEdit::new);
     }

@@ -80,6 +80,11 @@ public record UploadResult(JsonTree json) implements Reply {
         return count("overwritten_edits");
     }
 
+    /** Rows in which an edit settled and its value changed: a file had agreed with it, and this one has moved on. */
+    public long settledEdits() {
+        return count("settled_edits");
+    }
+
     /**
      * Whether {@link #added}, {@link #changed} and {@link #removed} were counted: against the table in a dry run, against the
      * base for a file that is saved as edits, and otherwise against the previous file, if the two were compared.

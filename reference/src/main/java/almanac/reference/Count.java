@@ -5,7 +5,8 @@ public enum Count {
     REBASED("rebased_edits"),
     KEPT("kept_edits"),
     CLASHED("clashes"),
-    OVERWRITTEN("overwritten_edits");
+    OVERWRITTEN("overwritten_edits"),
+    SETTLED("settled_edits");
 
     public final String field;
 

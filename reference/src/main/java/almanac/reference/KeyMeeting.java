@@ -31,6 +31,7 @@ final class KeyMeeting {
     private final Map<String, Place> earlier = new TreeMap<>();
     private final Map<String, Place> later = new TreeMap<>();
     private final Map<String, Place> held = new TreeMap<>();
+    private final Map<String, Place> settled = new TreeMap<>();
     private Deletion deletion;
 
     KeyMeeting(String key, Edited before, Incoming incoming) {
@@ -98,12 +99,14 @@ final class KeyMeeting {
         }
         Edited after =
                 before.over(held.isEmpty() ? fileRow : orWhole(fileRow), incoming.columns(), held, held, deletion);
-        countOverwritten(ended, after);
+        countChanged(Count.OVERWRITTEN, ended, after);
+        countChanged(Count.SETTLED, settled, after);
         return after;
     }
 
     private void meet(String name, Place place, Upload upload) {
         if (place.settles(inFile(name), upload.nowMillis(), upload.settleMillis()) && deletion.maySettle()) {
+            settled.put(name, place);
             return;
         }
         Place met = place.meet(inFile(name), upload.nowMillis());
@@ -138,7 +141,7 @@ final class KeyMeeting {
                         held,
                         source.met(),
                         isLater ? ofLater : source.deletion());
-        countOverwritten(earlier, after);
+        countChanged(Count.OVERWRITTEN, earlier, after);
         return after;
     }
 
@@ -147,10 +150,10 @@ final class KeyMeeting {
         return beneath == null ? before.row() : beneath;
     }
 
-    private void countOverwritten(Map<String, Place> ended, Edited after) {
+    private void countChanged(Count count, Map<String, Place> ended, Edited after) {
         ended.forEach((name, place) -> {
             if (!Objects.equals(place.value(), Place.valueIn(after.row(), name))) {
-                counts.add(Count.OVERWRITTEN);
+                counts.add(count);
             }
         });
     }

@@ -95,7 +95,7 @@ class EarlierEditsTest extends DoctoredRecord {
 
     private static String reply(
             long version, DataFile file, DataFile previous, int kept, int clashes, int overwritten) {
-        return "{'version':%d,'base':%d,'rows':%d,'previous_rows':%d,'rebased_edits':0,'kept_edits':%d,'clashes':%d,'overwritten_edits':%d}"
+        return "{'version':%d,'base':%d,'rows':%d,'previous_rows':%d,'rebased_edits':0,'kept_edits':%d,'clashes':%d,'settled_edits':0,'overwritten_edits':%d}"
                 .formatted(
                         version,
                         version - 1,

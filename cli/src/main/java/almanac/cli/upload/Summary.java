@@ -66,13 +66,17 @@ final class Summary {
                     "Key: " + result.keyColumn() + (result.match() == Match.EXACT ? "" : " (" + result.match() + ")")
                             + ". Columns: " + String.join(", ", result.columns()) + "."));
         }
-        if (result.rebasedEdits() + result.keptEdits() + result.overwrittenEdits() > 0) {
-            lines.add("Edited rows: %s put on top of the file, %s kept, %s overwritten."
+        if (result.rebasedEdits() + result.keptEdits() + result.overwrittenEdits() + result.settledEdits() > 0) {
+            lines.add("Edited rows: %s put on top of the file, %s kept, %s overwritten, %s settled."
                             .formatted(
                                     number(result.rebasedEdits()),
                                     number(result.keptEdits()),
-                                    number(result.overwrittenEdits()))
+                                    number(result.overwrittenEdits()), number(result.settledEdits()))
                     + " To list them: almanac uploads edits " + table + " " + result.upload());
+        }
+        if (result.settledEdits() > 0) {
+            lines.add("In " + count(result.settledEdits(), "row")
+                    + " an edit settled: an earlier file had agreed with it, so this file's new value was taken.");
         }
         if (result.clashes() > 0) {
             lines.addAll(ofClashes(table, result));

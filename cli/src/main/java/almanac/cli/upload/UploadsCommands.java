@@ -32,7 +32,7 @@ public final class UploadsCommands {
         }
     }
 
-    @Command(name = "edits", description = "List the edits that an upload rebased, kept or overwrote.")
+    @Command(name = "edits", description = "List the edits that an upload rebased, kept, overwrote or settled.")
     static final class Edits extends OneUpload {
         @Mixin
         Listing listing = new Listing();

@@ -240,6 +240,27 @@ class UploadsTest extends ApiContract {
     }
 
     @Test
+    void editsWhoseValuesChangeAsTheySettleAreCountedAndListed() {
+        replace("", PRICES).ok();
+        http.patch(table, "{'settle_hours':0}").ok();
+        http.patch(table + "/rows/a", "{'name':'Apple'}").ok();
+        http.patch(table + "/rows/b", "{'price':2}").ok();
+        assertHas(replace("", PRICES).ok(), "{'settled_edits':0}");
+        assertHas(replace("dry_run=true", DEARER).ok(), "{'settled_edits':1}");
+        String upload = open("");
+
+        assertHas(finish(upload, DEARER).ok(), "{'settled_edits':1,'kept_edits':0,'overwritten_edits':0,'clashes':0}");
+
+        assertThat(http.all(upload + "/edits", "edits"))
+                .singleElement()
+                .satisfies(edit -> {
+                    assertHas(edit, "{'kind':'settled','key':'b'}");
+                    assertHas(edit.path("before"), "{'price':'2'}");
+                    assertHas(edit.path("after"), "{'price':'20'}");
+                });
+    }
+
+    @Test
     void baseAndOnConflictDecideWhatEditsDo() {
         replace("", PRICES).ok();
         http.delete(table + "/rows/a").ok();

@@ -32,6 +32,7 @@ final class Meetings {
     private long kept;
     private long overwritten;
     private long clashes;
+    private long settled;
 
     Meetings(Table table, Replacement replacement, Rebased soFar, Listing listing, boolean corrects) {
         this.version = table.version();
@@ -57,7 +58,7 @@ final class Meetings {
     }
 
     Rebased.Counts counts() {
-        return new Rebased.Counts(rebased, kept, overwritten, clashes);
+        return new Rebased.Counts(rebased, kept, overwritten, clashes, settled);
     }
 
     private void holdOne(Batch batch) {
@@ -132,5 +133,6 @@ final class Meetings {
         kept += met.isKept() ? sign : 0;
         overwritten += met.isOverwritten() ? sign : 0;
         clashes += met.hasClashed() ? sign : 0;
+        settled += met.isSettled() ? sign : 0;
     }
 }

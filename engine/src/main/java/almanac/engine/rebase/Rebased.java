@@ -32,15 +32,15 @@ public record Rebased(
         Counts counts) {
 
     /** Rows, by {@link Fate}. */
-    public record Counts(long rebased, long kept, long overwritten, long clashes) {
-        public static final Counts ZERO = new Counts(0, 0, 0, 0);
+    public record Counts(long rebased, long kept, long overwritten, long clashes, long settled) {
+        public static final Counts ZERO = new Counts(0, 0, 0, 0, 0);
 
         Counts plus(Counts other) {
             return new Counts(
                     rebased + other.rebased,
                     kept + other.kept,
                     overwritten + other.overwritten,
-                    clashes + other.clashes);
+                    clashes + other.clashes, settled + other.settled);
         }
     }
 

@@ -161,7 +161,7 @@ class AgedTableTest {
                             count(rows, Fate::rebased),
                             count(rows, Fate::kept),
                             count(rows, Fate::overwritten),
-                            count(rows, Fate::clashed)))
+                            count(rows, Fate::clashed), count(rows, Fate::settled)))
                     .isEqualTo(result.edits());
             for (UploadLog.ReportedRow row : rows) {
                 checkRow(row, row.fate().before(), result.version() - 1);
@@ -258,7 +258,7 @@ class AgedTableTest {
 
             UploadResult result = aged.upload("", () -> scene.network.watch(late::add));
 
-            assertThat(result.edits()).isEqualTo(new Rebased.Counts(0, ROWS / 2, 0, 1));
+            assertThat(result.edits()).isEqualTo(new Rebased.Counts(0, ROWS / 2, 0, 1, 0));
             assertThat(all).filteredOn(Scene.starting("Meet")).hasSizeGreaterThan(8);
             assertThat(late).filteredOn(Scene.starting("Meet")).hasSize(1);
         });

@@ -11,7 +11,6 @@ import almanac.engine.history.Reads;
 import almanac.engine.protocol.Edit;
 import almanac.engine.protocol.UploadResult;
 import almanac.reference.Count;
-import almanac.reference.KnownBug;
 import almanac.reference.RuleCase;
 import java.util.Collection;
 import java.util.List;
@@ -73,16 +72,6 @@ class EarlierEditsTest {
                 "put odd clear purge put odd"
             })
     void oddFileCostsNoEditThatIsSavedAgainBetweenItsSendings(String steps) {
-        assertSavedRowsOutlast(steps);
-    }
-
-    @Test
-    @KnownBug("core1-1-first-save")
-    void oddFileCostsNoEditThatFirstRepeatsItBetweenItsSendings() {
-        assertSavedRowsOutlast("odd put odd");
-    }
-
-    private static void assertSavedRowsOutlast(String steps) {
         Scene.small(scene -> {
             List<String> keys = List.of("added", "changed");
             String[] usual = {"id,a", "changed,usual"};
@@ -133,6 +122,25 @@ class EarlierEditsTest {
 
             assertThat(scene.replace("on_clash=file", usual).edits().clashes()).isEqualTo(2);
             assertThat(scene.rows()).containsExactly("changed,usual");
+        });
+    }
+
+    /** Nothing tells this from a source that changed, was repeated by an edit, and has moved on. */
+    @Test
+    void editThatFirstRepeatsAnOddFileIsCountedWhenTheUsualFileSettlesIt() {
+        Scene.small(scene -> {
+            String[] usual = {"id,a", "changed,usual", "same,saved"};
+            String[] odd = {"id,a", "added,saved", "changed,saved", "same,saved"};
+            scene.replace("", usual);
+            scene.replace("", odd);
+            List.of("added", "changed", "same").forEach(key -> scene.put(key, "a=saved"));
+            scene.replace("", odd);
+
+            UploadResult settling = scene.replace("", usual);
+
+            assertThat(settling.edits().settled()).isEqualTo(2);
+            scene.undo(settling);
+            assertThat(scene.rows()).containsExactly("added,saved", "changed,saved", "same,saved");
         });
     }
 

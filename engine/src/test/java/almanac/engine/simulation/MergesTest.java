@@ -67,11 +67,11 @@ class MergesTest {
             scene.patch("k1", "a=edited");
             scene.patch("k2", "a=edited");
             assertThat(scene.replace("mode=merge", "id,a", "k1,new", "k2,new").edits())
-                    .isEqualTo(new Rebased.Counts(0, 2, 0, 2));
+                    .isEqualTo(new Rebased.Counts(0, 2, 0, 2, 0));
 
             UploadResult result = scene.replace("mode=merge&overwrite_edits=true", "id,a", "k2,newer");
 
-            assertThat(result.edits()).isEqualTo(new Rebased.Counts(0, 0, 1, 0));
+            assertThat(result.edits()).isEqualTo(new Rebased.Counts(0, 0, 1, 0, 0));
             assertThat(scene.rows()).contains("k1,edited", "k2,newer");
             assertThat(table.clashing()).containsExactly("k1");
             scene.settle();

@@ -103,7 +103,7 @@ final class Replaced {
                 Count.CLASHED,
                 counts.clashes(),
                 Count.OVERWRITTEN,
-                counts.overwritten());
+                counts.overwritten(), Count.SETTLED, counts.settled());
     }
 
     /** All that decides one key. */

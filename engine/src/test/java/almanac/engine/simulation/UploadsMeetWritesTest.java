@@ -32,7 +32,7 @@ class UploadsMeetWritesTest {
             scene.put("x", "a=mine");
             scene.delete("y");
             scene.delete("z");
-            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(3, 0, 0, 0));
+            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(3, 0, 0, 0, 0));
             assertThat(scene.rows()).containsExactly("x,mine,");
         });
     }
@@ -97,7 +97,7 @@ class UploadsMeetWritesTest {
             scene.put("z", "a=mine");
             for (int night = 0; night < 2; night++) {
                 assertThat(scene.replace("", "id,a,b", "x,1,1", "y,1,1").edits())
-                        .isEqualTo(new Rebased.Counts(0, 3, 0, 0));
+                        .isEqualTo(new Rebased.Counts(0, 3, 0, 0, 0));
                 assertThat(scene.rows()).containsExactly("x,mine,1", "z,mine,");
             }
         });
@@ -119,7 +119,7 @@ class UploadsMeetWritesTest {
             scene.patch("x", "a=mine");
             scene.delete("y");
             scene.put("z", "a=mine");
-            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits()).isEqualTo(new Rebased.Counts(0, 3, 0, 2));
+            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits()).isEqualTo(new Rebased.Counts(0, 3, 0, 2, 0));
             assertThat(scene.rows()).containsExactly("x,mine,1", "z,mine,");
         });
     }
@@ -131,7 +131,7 @@ class UploadsMeetWritesTest {
                     scene.patch("x", "a=mine");
                     scene.put("z", "a=mine");
                     assertThat(scene.replace(query, "id,a,b", "x,1,1").edits())
-                            .isEqualTo(new Rebased.Counts(0, 0, 2, 0));
+                            .isEqualTo(new Rebased.Counts(0, 0, 2, 0, 0));
                     assertThat(scene.rows()).containsExactly("x,1,1");
                 }));
     }
@@ -187,7 +187,7 @@ class UploadsMeetWritesTest {
 
             Scene.OpenUpload upload = scene.open("", "id,a,b", "x,2,1", "y,1,1");
             scene.patch("x", "b=racing");
-            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(1, 1, 0, 1));
+            assertThat(upload.finish().edits()).isEqualTo(new Rebased.Counts(1, 1, 0, 1, 0));
             assertThat(scene.rows()).containsExactly("x,mine,racing", "y,1,1");
         });
     }

@@ -16,23 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param kept an earlier edit makes it differ from the file
  * @param clashed an earlier edit clashed, whichever side won
  * @param overwritten the upload changed a place that an earlier edit held, other than by settling it
+ * @param settled an earlier edit settled, and its place has another value now
  */
 public record Fate(
         boolean rebased,
         boolean kept,
         boolean clashed,
         boolean overwritten,
+        boolean settled,
         @Nullable Row before,
         @Nullable Row after) {
 
     public boolean isCounted() {
-        return rebased || kept || clashed || overwritten;
+        return rebased || kept || clashed || overwritten || settled;
     }
 
     /** As a value in a run: it starts like an {@link Entry}, with a version of 0. */
     public Value encode() {
         Encoder out = new Encoder().number(1).number(0);
-        out.flag(rebased).number((kept ? 1 : 0) | (clashed ? 2 : 0)).flag(overwritten);
+        out.flag(rebased).number((kept ? 1 : 0) | (clashed ? 2 : 0) | (settled ? 4 : 0)).flag(overwritten);
         encodeRow(before, out);
         boolean unchanged = Objects.equals(before, after);
         out.flag(unchanged);
@@ -49,7 +51,7 @@ public record Fate(
         boolean overwritten = in.flag();
         Row before = decodeRow(in);
         Row after = in.flag() ? before : decodeRow(in);
-        return new Fate(rebased, (earlier & 1) != 0, (earlier & 2) != 0, overwritten, before, after);
+        return new Fate(rebased, (earlier & 1) != 0, (earlier & 2) != 0, overwritten, (earlier & 4) != 0, before, after);
     }
 
     private static void encodeRow(@Nullable Row row, Encoder out) {

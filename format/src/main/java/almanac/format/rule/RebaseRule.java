@@ -179,12 +179,17 @@ public final class RebaseRule {
         return result != null && result.overwritten();
     }
 
+    /** Whether an edit settled and its place has another value now. */
+    public boolean isSettled() {
+        return result != null && result.settled();
+    }
+
     public boolean isCounted() {
-        return isRebased() || kept || clashed || isOverwritten();
+        return isRebased() || kept || clashed || isOverwritten() || isSettled();
     }
 
     public Fate fate() {
-        return new Fate(isRebased(), kept, clashed, isOverwritten(), result().before(), result().after());
+        return new Fate(isRebased(), kept, clashed, isOverwritten(), isSettled(), result().before(), result().after());
     }
 
     /** Whether the cells of the table's row have more than so many bytes now. */

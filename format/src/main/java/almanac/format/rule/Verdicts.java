@@ -21,7 +21,7 @@ final class Verdicts {
 
     /** The key's entry, and the table's row before and after, in the upload's columns. */
     record Result(
-            Entry entry, @Nullable Row before, @Nullable Row after, boolean overwritten) {}
+            Entry entry, @Nullable Row before, @Nullable Row after, boolean overwritten, boolean settled) {}
 
     /** For each cell of the upload's schema, its position in the table's, or -1 if it is added. */
     final int[] sources;
@@ -69,7 +69,7 @@ final class Verdicts {
             entry = entry.filledFrom(before);
         }
         Row after = entry.over(fresh);
-        return new Result(entry, before, after, isOverwritten(now, after));
+        return new Result(entry, before, after, isOverwritten(now, after), changesBy(Verdict.SETTLES, now, after));
     }
 
     private Entry whatStays(Entry now) {
@@ -116,12 +116,20 @@ final class Verdicts {
         return new Entry(put.version(), put.presence(), put.rowVersion(), versions, values);
     }
 
-    private boolean isOverwritten(Entry now, @Nullable Row after) {
-        boolean changed = row == Verdict.ENDS && (now.presence() == Presence.PRESENT) != (after != null);
+    /** Whether a place that was held, and has that verdict, has another value afterwards. */
+    private boolean changesBy(Verdict verdict, Entry now, @Nullable Row after) {
+        boolean changed = row == verdict && now.presence() == (after == null ? Presence.PRESENT : Presence.ABSENT);
         for (int cell = 0; cell < sources.length && !changed; cell++) {
-            changed = cells[cell] == Verdict.ENDS
+            changed = cells[cell] == verdict
+                    && sources[cell] >= 0
+                    && now.holds(sources[cell])
                     && (after == null || !Arrays.equals(now.cell(sources[cell]), after.cells()[cell]));
         }
+        return changed;
+    }
+
+    private boolean isOverwritten(Entry now, @Nullable Row after) {
+        boolean changed = changesBy(Verdict.ENDS, now, after);
         for (int cell : removed) {
             changed |= now.holds(cell) && now.cell(cell).length > 0 && now.cellVersions()[cell] <= base;
         }

@@ -122,12 +122,20 @@ class RebaseRuleTest {
             assertThat(key.upload(file).overwritten()).isFalse();
         }
 
-        if (held.holdsAnything()) {
-            assertThat(key.row() == null).isEqualTo(held.presence() == Entry.Presence.ABSENT);
-        }
-        for (int cell = 0; cell < 2; cell++) {
-            if (held.holds(cell)) {
-                assertThat(key.row().cells()[cell]).isEqualTo(held.cell(cell));
+        assertThat(hasValuesOf(held, key.row())).isTrue();
+    }
+
+    @Property(seed = "3", tries = 10_000)
+    void heldPlaceChangesExactlyWhenItsRowIsCountedAsSettled(
+            @ForAll("steps") List<Step> some, @ForAll("steps") List<Step> more) {
+        Keyed key = new Keyed();
+        for (Step step : Stream.concat(some.stream(), more.stream()).toList()) {
+            key.nowMillis += step.waitMillis();
+            Entry held = key.entry;
+            if (step.cell() == 2) {
+                assertThat(key.upload(step.row()).settled()).isEqualTo(!hasValuesOf(held, key.row()));
+            } else {
+                key.edit(step.row(), step.cell());
             }
         }
     }
@@ -215,6 +223,11 @@ class RebaseRuleTest {
 
         assertThat(SCHEMA.renamed(Rename.undoing(made, SCHEMA)).columns())
                 .containsExactly("id", "a (added since)", "a");
+    }
+
+    private static boolean hasValuesOf(Entry held, Row row) {
+        return (!held.holdsAnything() || (row == null) == (held.presence() == Entry.Presence.ABSENT))
+                && Stream.of(0, 1).filter(held::holds).allMatch(cell -> Arrays.equals(row.cells()[cell], held.cell(cell)));
     }
 
     private static Row row(String... cells) {

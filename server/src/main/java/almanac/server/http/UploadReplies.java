@@ -51,6 +51,7 @@ final class UploadReplies {
         reply.put("rebased_edits", result.edits().rebased());
         reply.put("kept_edits", result.edits().kept());
         reply.put("overwritten_edits", result.edits().overwritten());
+        reply.put("settled_edits", result.edits().settled());
         reply.put("clashes", result.edits().clashes());
         putChanges(result.changes(), reply);
         Preview preview = result.preview();
@@ -115,6 +116,9 @@ final class UploadReplies {
             }
             if (row.fate().overwritten()) {
                 edits.add(edit("overwritten", row));
+            }
+            if (row.fate().settled()) {
+                edits.add(edit("settled", row));
             }
         }
         return new Page<>(edits, page.next());
