@@ -50,7 +50,8 @@ public record Place(
     /** After a file that did not settle it. */
     Place meet(@Nullable String inFile, long nowMillis) {
         if (has(inFile)) {
-            return new Place(value, version, inFile, before, Objects.requireNonNullElse(agreedMillis, nowMillis), false);
+            return new Place(
+                    value, version, inFile, before, Objects.requireNonNullElse(agreedMillis, nowMillis), false);
         }
         boolean stands = agreedMillis == null && !clashes && Objects.equals(previous, inFile);
         return new Place(value, version, inFile, inFile, null, !stands);

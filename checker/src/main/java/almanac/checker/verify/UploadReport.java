@@ -15,7 +15,16 @@ import java.util.stream.Stream;
 /** The edits that an upload must list. */
 record UploadReport(Merge merge, Meeting meeting) {
     private static final Map<Count, String> KINDS = Map.of(
-            Count.REBASED, "rebased", Count.KEPT, "kept", Count.CLASHED, "clash", Count.OVERWRITTEN, "overwritten", Count.SETTLED, "settled");
+            Count.REBASED,
+            "rebased",
+            Count.KEPT,
+            "kept",
+            Count.CLASHED,
+            "clash",
+            Count.OVERWRITTEN,
+            "overwritten",
+            Count.SETTLED,
+            "settled");
 
     private record Line(String kind, String key, long beforeHash, long afterHash) {}
 

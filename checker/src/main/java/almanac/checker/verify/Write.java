@@ -188,7 +188,8 @@ record Write(
                                         "rebased_edits",
                                         "kept_edits",
                                         "clashes",
-                                        "overwritten_edits", "settled_edits")
+                                        "overwritten_edits",
+                                        "settled_edits")
                                 .allMatch(field -> result.path(field).equals(other.result.path(field))));
     }
 

@@ -71,7 +71,8 @@ final class Summary {
                             .formatted(
                                     number(result.rebasedEdits()),
                                     number(result.keptEdits()),
-                                    number(result.overwrittenEdits()), number(result.settledEdits()))
+                                    number(result.overwrittenEdits()),
+                                    number(result.settledEdits()))
                     + " To list them: almanac uploads edits " + table + " " + result.upload());
         }
         if (result.settledEdits() > 0) {

@@ -251,13 +251,11 @@ class UploadsTest extends ApiContract {
 
         assertHas(finish(upload, DEARER).ok(), "{'settled_edits':1,'kept_edits':0,'overwritten_edits':0,'clashes':0}");
 
-        assertThat(http.all(upload + "/edits", "edits"))
-                .singleElement()
-                .satisfies(edit -> {
-                    assertHas(edit, "{'kind':'settled','key':'b'}");
-                    assertHas(edit.path("before"), "{'price':'2'}");
-                    assertHas(edit.path("after"), "{'price':'20'}");
-                });
+        assertThat(http.all(upload + "/edits", "edits")).singleElement().satisfies(edit -> {
+            assertHas(edit, "{'kind':'settled','key':'b'}");
+            assertHas(edit.path("before"), "{'price':'2'}");
+            assertHas(edit.path("after"), "{'price':'20'}");
+        });
     }
 
     @Test

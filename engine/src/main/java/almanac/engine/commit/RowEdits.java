@@ -170,10 +170,9 @@ final class RowEdits {
      * back those of an earlier base.
      */
     private boolean readsEntry(Edit edit) {
-        boolean mayCount = !table.base().notes().isEmpty() || !table.base().past().isEmpty();
-        return edit.readsRow()
-                || edit.unchangedSince() != null
-                || (edit.op() == Edit.Op.DELETE && mayCount);
+        boolean mayCount =
+                !table.base().notes().isEmpty() || !table.base().past().isEmpty();
+        return edit.readsRow() || edit.unchangedSince() != null || (edit.op() == Edit.Op.DELETE && mayCount);
     }
 
     private <T> CompletableFuture<Map<Key, T>> meanwhile(Set<Key> keys, Supplier<Map<Key, T>> read) {

@@ -40,7 +40,8 @@ public record Rebased(
                     rebased + other.rebased,
                     kept + other.kept,
                     overwritten + other.overwritten,
-                    clashes + other.clashes, settled + other.settled);
+                    clashes + other.clashes,
+                    settled + other.settled);
         }
     }
 

@@ -161,7 +161,8 @@ class AgedTableTest {
                             count(rows, Fate::rebased),
                             count(rows, Fate::kept),
                             count(rows, Fate::overwritten),
-                            count(rows, Fate::clashed), count(rows, Fate::settled)))
+                            count(rows, Fate::clashed),
+                            count(rows, Fate::settled)))
                     .isEqualTo(result.edits());
             for (UploadLog.ReportedRow row : rows) {
                 checkRow(row, row.fate().before(), result.version() - 1);

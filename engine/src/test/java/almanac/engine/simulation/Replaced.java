@@ -103,7 +103,9 @@ final class Replaced {
                 Count.CLASHED,
                 counts.clashes(),
                 Count.OVERWRITTEN,
-                counts.overwritten(), Count.SETTLED, counts.settled());
+                counts.overwritten(),
+                Count.SETTLED,
+                counts.settled());
     }
 
     /** All that decides one key. */

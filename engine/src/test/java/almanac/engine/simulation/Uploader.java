@@ -208,7 +208,8 @@ final class Uploader {
                             count.apply(Fate::rebased),
                             count.apply(Fate::kept),
                             count.apply(Fate::overwritten),
-                            count.apply(Fate::clashed), count.apply(Fate::settled)))
+                            count.apply(Fate::clashed),
+                            count.apply(Fate::settled)))
                     .isEqualTo(result.edits());
             for (UploadLog.ReportedRow row : ask.isDryRun() ? List.<UploadLog.ReportedRow>of() : reply.value()) {
                 assertThat(Model.row(

@@ -119,7 +119,8 @@ class UploadsMeetWritesTest {
             scene.patch("x", "a=mine");
             scene.delete("y");
             scene.put("z", "a=mine");
-            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits()).isEqualTo(new Rebased.Counts(0, 3, 0, 2, 0));
+            assertThat(scene.replace("", "id,a,b", "y,2,1", "z,2,2").edits())
+                    .isEqualTo(new Rebased.Counts(0, 3, 0, 2, 0));
             assertThat(scene.rows()).containsExactly("x,mine,1", "z,mine,");
         });
     }

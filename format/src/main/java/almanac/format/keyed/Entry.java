@@ -60,7 +60,7 @@ public record Entry(long version, Presence presence, long rowVersion, long[] cel
     }
 
     /** This deletion, applied to an entry that comes back. It repeats that one, unless a put or a clear after the base ended it. */
-    Entry deletionOver(Entry restored, long base) {
+    public Entry deletionOver(Entry restored, long base) {
         boolean repeats = restored.presence == Presence.ABSENT && rowVersion <= base;
         return delete(version, repeats ? restored.rowVersion : version, restored.cells.length);
     }

@@ -34,7 +34,9 @@ public record Fate(
     /** As a value in a run: it starts like an {@link Entry}, with a version of 0. */
     public Value encode() {
         Encoder out = new Encoder().number(1).number(0);
-        out.flag(rebased).number((kept ? 1 : 0) | (clashed ? 2 : 0) | (settled ? 4 : 0)).flag(overwritten);
+        out.flag(rebased)
+                .number((kept ? 1 : 0) | (clashed ? 2 : 0) | (settled ? 4 : 0))
+                .flag(overwritten);
         encodeRow(before, out);
         boolean unchanged = Objects.equals(before, after);
         out.flag(unchanged);
@@ -51,7 +53,8 @@ public record Fate(
         boolean overwritten = in.flag();
         Row before = decodeRow(in);
         Row after = in.flag() ? before : decodeRow(in);
-        return new Fate(rebased, (earlier & 1) != 0, (earlier & 2) != 0, overwritten, (earlier & 4) != 0, before, after);
+        return new Fate(
+                rebased, (earlier & 1) != 0, (earlier & 2) != 0, overwritten, (earlier & 4) != 0, before, after);
     }
 
     private static void encodeRow(@Nullable Row row, Encoder out) {

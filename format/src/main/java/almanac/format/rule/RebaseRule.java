@@ -3,6 +3,7 @@ package almanac.format.rule;
 import almanac.format.bytes.Span;
 import almanac.format.cells.Row;
 import almanac.format.cells.Schema;
+import almanac.format.keyed.Entry;
 import almanac.format.keyed.Entry.Presence;
 import almanac.format.keyed.EntryBytes;
 import almanac.format.keyed.Places;

@@ -227,7 +227,9 @@ class RebaseRuleTest {
 
     private static boolean hasValuesOf(Entry held, Row row) {
         return (!held.holdsAnything() || (row == null) == (held.presence() == Entry.Presence.ABSENT))
-                && Stream.of(0, 1).filter(held::holds).allMatch(cell -> Arrays.equals(row.cells()[cell], held.cell(cell)));
+                && Stream.of(0, 1)
+                        .filter(held::holds)
+                        .allMatch(cell -> Arrays.equals(row.cells()[cell], held.cell(cell)));
     }
 
     private static Row row(String... cells) {

@@ -90,7 +90,7 @@ class EncodingsTest {
                 kept,
                 after.isEmpty(),
                 !kept,
- before.isEmpty(),
+                before.isEmpty(),
                 before.isEmpty() ? null : Row.of(before),
                 Row.of(kept ? before : after));
         assertThat(Fate.decode(fate.encode())).isEqualTo(fate);
