@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +45,7 @@ public final class S3ObjectStore implements ClosableObjectStore {
     private static final int MAX_KEYS_A_REQUEST = 1000;
     private static final int PIECE_BYTES = 256 << 10;
     private static final int STREAM_ATTEMPTS = 3;
+    private static final String DELETING = "delete from the bucket";
     /** No object of the engine has a dot in its name. */
     private static final String PROBE = "almanac.probe";
 
@@ -110,9 +112,12 @@ public final class S3ObjectStore implements ClosableObjectStore {
             client.putObject(put -> put.bucket(bucket).key(root + name).overrideConfiguration(limit(lane)), body);
             isDenied = false;
         } catch (S3Exception e) {
-            if (isFull(e)) {
+            if (isOverQuota(e)) {
                 isDenied = false;
-            } else if (e.statusCode() == 403) {
+                fullAtNanos = System.nanoTime();
+                throw ErrorCode.STORAGE_FULL.because("the bucket is full; drop tables or raise its quota");
+            }
+            if (e.statusCode() == 403) {
                 isDenied = true;
                 reach.asked();
             }
@@ -190,13 +195,21 @@ public final class S3ObjectStore implements ClosableObjectStore {
     @Override
     public CompletableFuture<Void> delete(List<String> names) {
         names.forEach(ObjectRules::checkName);
-        return run(Lane.BULK, "", client -> {
+        CompletableFuture<Void> deleted = run(Lane.BULK, "", client -> {
             delete(client, names);
             mark.requireStillThere(client, limit(Lane.BULK));
             if (names.stream().anyMatch(ObjectNames::isNestedForm) || mayHideSegments) {
                 mayHideSegments = true;
                 deleteHiddenSegments(client);
                 mayHideSegments = false;
+            }
+        });
+        // Apart from other calls' trouble, since a bucket that only refuses to delete looks well to every client.
+        return deleted.whenComplete((_, failure) -> {
+            if (failure != null) {
+                troubles.failed(DELETING, bucket, failure);
+            } else if (!names.isEmpty()) {
+                troubles.ended(DELETING, bucket);
             }
         });
     }
@@ -385,11 +398,6 @@ public final class S3ObjectStore implements ClosableObjectStore {
             case NoSuchKeyException _ -> new MissingObjectException(name);
             case S3Exception e
             when e.statusCode() == 416 -> new IllegalArgumentException("the range is past the end of " + name);
-            case S3Exception e
-            when isFull(e) -> {
-                fullAtNanos = System.nanoTime();
-                yield ErrorCode.STORAGE_FULL.because("the bucket is full; drop tables or raise its quota");
-            }
             case SinkFailure e -> e.failure;
             // The SDK lets a body of XML that breaks off through as it is.
             case SdkException _, TimeoutException _, UncheckedIOException _ -> unavailable(failure);
@@ -397,9 +405,10 @@ public final class S3ObjectStore implements ClosableObjectStore {
         };
     }
 
-    private static boolean isFull(S3Exception e) {
-        return e.statusCode() == 507
-                || "QuotaExceeded".equals(e.awsErrorDetails().errorCode());
+    /** Amazon's buckets have no quota, so each other server has a code of its own. A quota that refuses a read is not on room. */
+    private static boolean isOverQuota(S3Exception e) {
+        String code = String.valueOf(e.awsErrorDetails().errorCode()).toLowerCase(Locale.ROOT);
+        return e.statusCode() == 507 || (code.contains("quota") && !e.isThrottlingException());
     }
 
     /** Without S3's own message, which may quote the request's signature. */
@@ -416,6 +425,9 @@ public final class S3ObjectStore implements ClosableObjectStore {
         }
         if (e.isThrottlingException()) {
             return "it limits the rate of requests, so write less often or have its limit raised";
+        }
+        if (isOverQuota(e)) {
+            return "raise that quota, or make room";
         }
         return e.statusCode() >= 500
                 ? "the fault is its own, so try again"

@@ -15,6 +15,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** All that says which bucket to use, and as whom. The SDK is left nothing to discover. */
@@ -57,6 +58,8 @@ record S3Settings(URI endpoint, Region region, String bucket, String prefix, Aws
                 // Named, since the environment could otherwise turn the checksums off.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_SUPPORTED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_SUPPORTED)
+                // Older servers refuse a deletion that has only the newer checksum. Puts get no MD5 from this.
+                .addPlugin(LegacyMd5Plugin.create())
                 // Named, since the "auto" mode would ask the instance metadata service.
                 .defaultsMode(DefaultsMode.STANDARD)
                 .overrideConfiguration(client -> client.retryStrategy(RetryMode.STANDARD)

@@ -5,6 +5,7 @@ import static almanac.engine.port.ObjectStore.Lane.PROMPT;
 import static almanac.server.store.ObjectStoreContract.streamed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import almanac.engine.core.AlmanacException;
@@ -35,7 +36,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Answers that S3 may give and a healthy server doesn't, from a scripted server on loopback. */
 @Timeout(120)
@@ -99,12 +103,61 @@ class S3FailureTest {
         assertFails(store.get("object", 0, 1, BULK), "unavailable: S3 failed (403 AccessDenied)");
     }
 
-    @Test
-    void aFullBucketTurnsUploadsAway() {
+    @ParameterizedTest
+    @CsvSource({
+        "403, QuotaExceeded",
+        "400, XMinioAdminBucketQuotaExceeded",
+        "400, ObjectQuotaExceeded",
+        "507, XMinioStorageFull"
+    })
+    void aFullBucketTurnsUploadsAway(int status, String code) {
         assertThat(store.hasRoomForUploads()).isTrue();
-        error(403, "QuotaExceeded");
+        error(status, code);
         assertFails(store.put("object", new byte[10], BULK), "storage_full");
         assertThat(store.hasRoomForUploads()).isFalse();
+    }
+
+    @Test
+    void aQuotaOnRequestsOrReadsIsNotAFullBucket() {
+        IntStream.range(0, 3).forEach(_ -> error(429, "RequestQuotaExceeded"));
+        assertFails(store.put("object", new byte[10], BULK), "unavailable: S3 failed (429");
+        error(403, "QuotaExceeded");
+        assertFails(store.get("object", 0, 1, BULK), "unavailable: S3 failed (403 QuotaExceeded); raise that quota");
+        assertThat(store.hasRoomForUploads()).isTrue();
+    }
+
+    @Test
+    void aDeletionCarriesTheMd5ThatOlderServersDemand() {
+        server.removeContext("/");
+        server.createContext("/", exchange -> {
+            String md5 = Md5Utils.md5AsBase64(exchange.getRequestBody().readAllBytes());
+            if (exchange.getRequestMethod().equals("GET")) {
+                answer(200, page("<IsTruncated>false</IsTruncated>"));
+            } else if (md5.equals(exchange.getRequestHeaders().getFirst("Content-MD5"))) {
+                answer(200, "<DeleteResult/>");
+            } else {
+                error(400, "MissingContentMD5");
+            }
+            script.remove().handle(exchange);
+        });
+        assertThatCode(store.delete(List.of("a", "b"))::join).doesNotThrowAnyException();
+    }
+
+    @Test
+    void deletionsThatKeepFailingAreATroubleOfTheirOwnUntilOneSucceeds() {
+        error(403, "AccessDenied");
+        assertFails(store.delete(List.of("a")), "unavailable");
+        answer(200, "");
+        store.put("object", new byte[10], BULK).join();
+        clockMillis.addAndGet(Troubles.LASTING_MILLIS);
+        answer(200, "<DeleteResult><Error><Key>a</Key><Code>AccessDenied</Code></Error></DeleteResult>");
+        assertFails(store.delete(List.of("a")), "unavailable");
+        assertThat(troubles.lasting()).extracting(Troubles.Trouble::work).contains("delete from the bucket");
+
+        answer(200, "<DeleteResult/>");
+        answer(200, page("<IsTruncated>false</IsTruncated>"));
+        store.delete(List.of("a")).join();
+        assertThat(troubles.lasting()).extracting(Troubles.Trouble::work).doesNotContain("delete from the bucket");
     }
 
     @Test
