@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
         },
         footer = {"  almanac backup /mnt/backups --dir prod --keep 7", "  almanac backup /mnt/backups --verify"})
 public final class BackupCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER", description = "Where the backups are.")
+    @Parameters(paramLabel = "FOLDER", description = "Where the backups are: a local or mounted folder, not a URL.")
     Path target = Path.of("");
 
     @Mixin
@@ -114,11 +114,11 @@ public final class BackupCommand implements Callable<Integer> {
         }
         if (!backup.foreign().isEmpty()) {
             output.remark(
-                    "Left alone, with any rows that were purged since, as backups of other clusters or histories: "
+                    "Left alone, with any rows that were purged since, as backups that are or may be of other clusters or histories: "
                             + backup.foreign().stream()
                                     .map(file -> file.getFileName().toString())
                                     .collect(Collectors.joining(", "))
-                            + ".");
+                            + ". Delete by name any that you are done with. The next --keep then deletes their objects.");
         }
         if (backup.damaged().isEmpty()) {
             return Exit.OK;

@@ -53,10 +53,18 @@ public record Lineage(@Nullable String cluster, String line, List<Span> spans) {
         return new Lineage(identity.cluster(), identity.line(), spans);
     }
 
+    /**
+     * Whether it is of a cluster that release 0.1.0 recovered. All that were recovered from one backup have the same admin token
+     * and tenants, and their revisions may lie as close as any one cluster's, so nothing says which of them this is.
+     */
+    boolean hasOwnerInDoubt() {
+        return cluster == null && VersionJump.liesBetween(0, spans.getLast().through());
+    }
+
     /** Whether this holds all of the other's history. */
     boolean includes(Lineage other) {
         Span end = other.spans.getLast();
-        return spans.stream().anyMatch(span -> span.includes(end));
+        return other.hasOwnerInDoubt() ? spans.contains(end) : spans.stream().anyMatch(span -> span.includes(end));
     }
 
     /** The same history, which is known to hold the earlier one's. */

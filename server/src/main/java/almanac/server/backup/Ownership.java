@@ -15,7 +15,7 @@ import java.util.Map;
 record Ownership(Lineage lineage, OperatorMap.Records records) {
     boolean covers(Shelf.Entry entry) {
         return entry.lineage().cluster() == null
-                ? coversWithoutIdentity(entry)
+                ? !entry.lineage().hasOwnerInDoubt() && coversWithoutIdentity(entry)
                 : entry.lineage().line().equals(lineage.line());
     }
 

@@ -106,8 +106,10 @@ public final class Recovery {
     }
 
     private String describe() {
-        return "%n  %s: %d tables, line %s, revision %d"
-                .formatted(file, header.tables(), header.lineage().line(), header.revision());
+        Lineage lineage = header.lineage();
+        String owner =
+                lineage.hasOwnerInDoubt() ? "of some cluster that release 0.1.0 recovered" : "line " + lineage.line();
+        return "%n  %s: %d tables, %s, revision %d".formatted(file, header.tables(), owner, header.revision());
     }
 
     /** The tables that the backup lacks, since the store had lost files of theirs. */

@@ -40,7 +40,9 @@ record Shelf(List<Entry> entries, List<Path> unreadable) {
 
         /** A cluster of release 0.1.0 that was formatted anew kept its admin token, and shows only by its tenants. */
         private boolean holds(Entry other) {
-            return lineage.includes(other.lineage)
+            boolean mayBeTwins = lineage.hasOwnerInDoubt() && wallMillis != other.wallMillis;
+            return !mayBeTwins
+                    && lineage.includes(other.lineage)
                     && (firstTenantMillis == 0
                             || other.firstTenantMillis == 0
                             || firstTenantMillis == other.firstTenantMillis);

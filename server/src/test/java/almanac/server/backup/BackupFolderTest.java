@@ -60,6 +60,17 @@ class BackupFolderTest {
     }
 
     @Test
+    void drillOfReleaseOneIsNotTakenForOneThatWasMadeAnHourEarlier() throws IOException {
+        long micros = 1_790_000_000_000_000L;
+        Path earlier = withoutIdentity(micros, 1);
+        Path later = withoutIdentity(micros + 3_600_000_000L, 1);
+
+        assertThatThrownBy(() -> Recovery.of(folder.path()))
+                .hasMessageContainingAll("Name the file", earlier.toString(), later.toString());
+        assertThat(Recovery.of(earlier).verify(new Tally()).file()).isEqualTo(earlier);
+    }
+
+    @Test
     void clusterOfReleaseOneIsNotTakenForTheOneThatWasFormattedInItsFolder() throws IOException {
         Path former = withoutIdentity(1000, 1);
         Path present = withoutIdentity(20, 2);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Identity;
 import almanac.engine.core.Cbor;
 import almanac.engine.tenant.Tenant;
-import almanac.reference.KnownBug;
 import almanac.server.node.OperatorMap;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +48,6 @@ class OwnershipTest {
     }
 
     @Test
-    @KnownBug("twin-drills")
     void drillOfReleaseOneDoesNotOwnTheBackupsOfOneThatWasMadeAnHourEarlier() throws IOException {
         long earlier = 1_790_000_000_000_000L;
         assertThat(upgradedAt(earlier + 3_600_000_000L, FIRST).covers(backupAt(earlier)))

@@ -55,6 +55,20 @@ class ShelfTest {
         assertThat(shelf(own, other, latest).before(latest, _ -> true)).containsExactly(own.file());
     }
 
+    @Test
+    void backupWhoseOwnerIsInDoubtIsSupersededOnlyByWhatWasRecoveredFromIt() {
+        long revision = 1L << 50;
+        Lineage lineage = Lineage.withoutIdentity("first", revision);
+        Shelf.Entry drill = new Shelf.Entry(Path.of("drill"), lineage, revision, 1, 0, 0);
+        Shelf.Entry twin = new Shelf.Entry(Path.of("twin"), lineage, revision, 2, 0, 0);
+        Shelf.Entry upgraded = entry("2027", PROD, null, revision + 100);
+        Shelf.Entry recovered = entry("2028", started("prod", "second"), lineage, 2 * revision);
+
+        assertThat(shelf(drill, twin, upgraded).newest()).containsExactly(drill, twin, upgraded);
+        assertThat(shelf(drill, upgraded).before(upgraded, _ -> true)).isEmpty();
+        assertThat(shelf(drill, recovered).newest()).containsExactly(recovered);
+    }
+
     private static Identity started(String cluster, String line) {
         return new Identity(cluster, line, List.of(new Identity.Era(1, 1, 0, false)));
     }
