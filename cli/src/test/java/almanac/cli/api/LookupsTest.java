@@ -134,6 +134,29 @@ class LookupsTest extends ApiContract {
     }
 
     @Test
+    void aMalformedLookupOfABatchFailsAlone() {
+        String good = "{'tenant':'%s','table':'prices','keys':['b'],'min_version':1}".formatted(tenantName);
+        for (String bad : List.of(
+                good.replace("'" + tenantName + "'", "null"),
+                good.replace("'table':'prices',", ""),
+                good.replace("'prices'", "['prices']"),
+                good.replace("['b']", "null"),
+                good.replace("['b']", "'b'"),
+                good.replace("['b']", "[{'id':'b'}]"),
+                good.replace("min_version", "typo"),
+                "null")) {
+            JsonNode results = http.post("/v1/lookup", "{'lookups':[" + String.join(",", good, bad, good) + "]}")
+                    .ok()
+                    .required("results");
+            assertThat(results.valueStream()
+                            .map(result -> result.at("/error/code").asString("")))
+                    .as(bad)
+                    .containsExactly("", bad.contains("typo") ? "unknown_option" : "invalid_request", "");
+            assertHas(results.get(2), "{'rows':[{'sku':'b','name':'Bean','price':'2'}]}");
+        }
+    }
+
+    @Test
     void placementShowsOnlyWhatTheTokenMayRead() {
         admin.put(tenant + "x", "").ok();
         admin.post(tenant + "x/tables/other/replace", PRICES).ok();

@@ -16,10 +16,12 @@ import almanac.format.cells.Keys;
 import almanac.readers.options.Fields;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code POST /v1/lookup}. It leaves its event loop once it has done as much there as one light lookup may. */
 final class LookupBatch {
@@ -32,7 +34,8 @@ final class LookupBatch {
     private final Exchange exchange;
     private final Allowance allowance;
     private final long waitMillis;
-    private final List<Fields> lookups = new ArrayList<>();
+    /** As they were sent. Each is checked when it begins, so that a malformed one fails alone. */
+    private final List<?> lookups;
     /** For each lookup that has begun, what makes the steps that write its result. */
     private final List<CompletableFuture<Function<AnswerJson, BooleanSupplier>>> results = new ArrayList<>();
 
@@ -43,10 +46,10 @@ final class LookupBatch {
         this.exchange = exchange;
         allowance = new Allowance(engine.node().scheduler(), exchange.charge());
         waitMillis = batch.number("wait_ms", Lookups.MAX_WAIT_MILLIS);
+        lookups = batch.list("lookups");
         int keyCount = 0;
-        for (Object item : batch.list("lookups")) {
-            lookups.add(Fields.ofObject(item, "A lookup", ITEM_FIELDS));
-            keyCount += lookups.getLast().list("keys").size();
+        for (Object item : lookups) {
+            keyCount += keyCountOf(item);
         }
         if (keyCount > MAX_KEYS) {
             throw ErrorCode.TOO_LARGE.because(
@@ -72,38 +75,48 @@ final class LookupBatch {
     private boolean beginSome(int lights) {
         long bytes = 0;
         while (results.size() < lookups.size() && bytes < (long) lights * Limits.LIGHT_BYTES) {
-            Fields lookup = lookups.get(results.size());
-            Keys keys = Keys.of(lookup.texts("keys"));
+            Object item = lookups.get(results.size());
             long before = replyBytes.get();
-            CompletableFuture<Answer> answered = begin(lookup, keys);
-            results.add(answered.handle((answer, failure) -> result(keys, answer, failure)));
-            long keyBytes = (long) keys.count() * Limits.LIGHT_BYTES / Lookups.LIGHT_KEYS;
-            bytes += Math.max(keyBytes, replyBytes.get() - before) + (answered.isDone() ? 0 : MISS_BYTES);
+            results.add(begin(item));
+            long keyBytes = (long) keyCountOf(item) * Limits.LIGHT_BYTES / Lookups.LIGHT_KEYS;
+            bytes += Math.max(keyBytes, replyBytes.get() - before)
+                    + (results.getLast().isDone() ? 0 : MISS_BYTES);
         }
         return results.size() < lookups.size();
     }
 
-    private CompletableFuture<Answer> begin(Fields lookup, Keys keys) {
-        String tenant = lookup.requiredText("tenant");
-        String table = lookup.requiredText("table");
+    /** One without a list of keys counts as one key, since its refusal is work too. */
+    private static int keyCountOf(@Nullable Object item) {
+        return item instanceof Map<?, ?> lookup && lookup.get("keys") instanceof List<?> keys ? keys.size() : 1;
+    }
+
+    private CompletableFuture<Function<AnswerJson, BooleanSupplier>> begin(@Nullable Object item) {
         try {
+            Fields lookup = Fields.ofObject(item, "A lookup", ITEM_FIELDS);
+            String tenant = lookup.requiredText("tenant");
+            String table = lookup.requiredText("table");
+            Keys keys = Keys.of(lookup.texts("keys"));
             exchange.grant().require(tenant, Access.READ);
             if (replyBytes.get() > Allowance.MAX_REPLY_BYTES) {
                 throw Allowance.replyTooLarge();
             }
             return LookupRoutes.answer(
-                    engine, exchange, new TableName(tenant, table), keys, lookup, waitMillis, () -> allowance);
+                            engine, exchange, new TableName(tenant, table), keys, lookup, waitMillis, () -> allowance)
+                    .handle((answer, failure) -> failure == null ? rows(keys, answer) : error(failure));
         } catch (AlmanacException e) {
-            return CompletableFuture.failedFuture(e);
+            return completedFuture(error(e));
         }
     }
 
-    private Function<AnswerJson, BooleanSupplier> result(Keys keys, Answer answer, Throwable failure) {
-        if (failure == null
-                && replyBytes.addAndGet(AnswerJson.expectedBytes(keys, answer)) <= Allowance.MAX_REPLY_BYTES) {
+    private Function<AnswerJson, BooleanSupplier> rows(Keys keys, Answer answer) {
+        if (replyBytes.addAndGet(AnswerJson.expectedBytes(keys, answer)) <= Allowance.MAX_REPLY_BYTES) {
             return json -> json.rows(keys, answer);
         }
-        Problem problem = Failures.problemOf(failure == null ? Allowance.replyTooLarge() : failure);
+        return error(Allowance.replyTooLarge());
+    }
+
+    private static Function<AnswerJson, BooleanSupplier> error(Throwable failure) {
+        Problem problem = Failures.problemOf(failure);
         return json -> () -> {
             json.error(problem);
             return false;
