@@ -41,7 +41,7 @@ groups:
       - alert: AlmanacCommitsSlow
         expr: |
           histogram_quantile(0.99, sum by (le) (
-            rate(almanac_request_seconds_bucket{route=~"(PUT|PATCH|DELETE) T/rows/.*|POST T/edits", status="200"}[5m])
+            rate(almanac_request_seconds_bucket{route=~"(PUT|PATCH|DELETE) T/(row|rows/.*)|POST T/edits", status="200"}[5m])
           )) > 0.1
         for: 10m
         labels: {severity: ticket}
@@ -50,8 +50,8 @@ groups:
 
       - alert: AlmanacEditsFailing
         expr: |
-          sum(rate(almanac_request_seconds_count{route=~"(PUT|PATCH|DELETE) T/rows/.*|POST T/edits", status=~"5.."}[5m]))
-            / sum(rate(almanac_request_seconds_count{route=~"(PUT|PATCH|DELETE) T/rows/.*|POST T/edits"}[5m])) > 0.01
+          sum(rate(almanac_request_seconds_count{route=~"(PUT|PATCH|DELETE) T/(row|rows/.*)|POST T/edits", status=~"5.."}[5m]))
+            / sum(rate(almanac_request_seconds_count{route=~"(PUT|PATCH|DELETE) T/(row|rows/.*)|POST T/edits"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:

@@ -21,9 +21,13 @@ final class Routes {
             while (bySegmentCount.size() <= segments.size()) {
                 bySegmentCount.add(new ArrayList<>());
             }
-            String name = route.method() + " " + route.path().replace(Route.TABLE, "T");
-            bySegmentCount.get(segments.size()).add(new Entry(route, name, segments, AuditLog.covers(route)));
+            bySegmentCount.get(segments.size()).add(new Entry(route, nameOf(route), segments, AuditLog.covers(route)));
         }
+    }
+
+    /** As the metrics label it. */
+    static String nameOf(Route route) {
+        return route.method() + " " + route.path().replace(Route.TABLE, "T");
     }
 
     /** Empty unless the path starts with a slash. */
