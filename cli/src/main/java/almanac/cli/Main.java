@@ -18,10 +18,12 @@ import almanac.cli.terminal.Arguments;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
+import almanac.cli.terminal.StandardOutput;
 import almanac.cli.terminal.Text;
 import almanac.cli.upload.UploadCommand;
 import almanac.cli.upload.UploadsCommands;
 import almanac.client.OutcomeUnknownException;
+import almanac.server.config.LocalPaths;
 import almanac.server.net.Addresses;
 import almanac.server.net.Versions;
 import java.nio.file.Path;
@@ -99,6 +101,7 @@ public final class Main implements Runnable {
 
     /** {@code commands} are these, with any that another module adds. */
     public static void runAndExit(CommandLine commands, String[] arguments) {
+        StandardOutput.adopt();
         Addresses.shortenJavasCaches();
         boolean json = List.of(arguments).contains(Output.JSON_OPTION);
         commands
@@ -196,6 +199,14 @@ public final class Main implements Runnable {
                 && !unmatched.getSuggestions().isEmpty()) {
             message += "\nDid you mean "
                     + unmatched.getSuggestions().stream().limit(3).collect(Collectors.joining(" or ")) + "?";
+        }
+        // The parser ends a list of files at the first that it can't convert, and keeps quiet about why.
+        if (thrown instanceof UnmatchedArgumentException unmatched
+                && unmatched.getUnmatched().stream().limit(1).anyMatch(LocalPaths::looksRemote)
+                && thrown.getCommandLine().getCommandSpec().positionalParameters().stream()
+                        .anyMatch(
+                                parameter -> List.of(parameter.auxiliaryTypes()).contains(Path.class))) {
+            message = "an argument " + LocalPaths.NOT_LOCAL;
         }
         return new Failure(
                 Exit.USAGE,

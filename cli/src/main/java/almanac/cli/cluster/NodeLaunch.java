@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The one place that decides a node's command line: its JVM's options, by role and by the size of the machine. */
 public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> environment) {
     /** More than a committer's heap reaches in a storm of uploads. */
     private static final long TOUCHED_MEGABYTES = 2048;
+
+    private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+(Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC)");
 
     private static final List<String> EVERY_NODE = List.of(
             // The engine's tasks are virtual threads that rely on sharing one carrier.
@@ -59,8 +62,12 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         options.add("-Xmx" + heapMegabytes + "m");
         options.add("-XX:MaxDirectMemorySize=" + Math.max(heapMegabytes, 1024) + "m");
         options.add("-XX:ErrorFile=" + cluster.folderOf(node).toAbsolutePath().resolve("crash-%p.log"));
-        // The JVM refuses two collectors, so the operator's choice has to displace ours.
-        if (added.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+        // The JVM refuses two collectors, so only the last one named stays on. It reads the machine's defaults, then
+        // ours, then the operator's for Almanac, and then _JAVA_OPTIONS.
+        collectorsIn(variable("JAVA_TOOL_OPTIONS") + " " + variable("JDK_JAVA_OPTIONS"))
+                .forEach(collector -> options.add("-XX:-" + collector));
+        if (collectorsIn(String.join(" ", added) + " " + variable("_JAVA_OPTIONS"))
+                .isEmpty()) {
             options.addAll(tuning(node, isCrowded(cluster, node)));
         }
         // On a virtual machine, the thread that grows the heap can stand still for 100 to 500 ms. On one machine
@@ -74,6 +81,14 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
         }
         options.addAll(added);
         return options;
+    }
+
+    private static List<String> collectorsIn(String options) {
+        return COLLECTOR.matcher(options).results().map(found -> found.group(1)).toList();
+    }
+
+    private String variable(String name) {
+        return environment.getOrDefault(name, "");
     }
 
     /** JDK-8376104 ends the process while it splits the memory of an object that doesn't escape. */
@@ -116,9 +131,9 @@ public record NodeLaunch(int cores, long memoryMegabytes, Map<String, String> en
     }
 
     private List<String> addedOptions(NodeConfig node) {
-        StringBuilder text = new StringBuilder(environment.getOrDefault("ALMANAC_JAVA_OPTIONS", ""));
+        StringBuilder text = new StringBuilder(variable("ALMANAC_JAVA_OPTIONS"));
         for (Role role : node.roles()) {
-            text.append(' ').append(environment.getOrDefault("ALMANAC_" + role.name() + "_JAVA_OPTIONS", ""));
+            text.append(' ').append(variable("ALMANAC_" + role.name() + "_JAVA_OPTIONS"));
         }
         return Arrays.stream(text.toString().split("\\s+"))
                 .filter(option -> !option.isEmpty())

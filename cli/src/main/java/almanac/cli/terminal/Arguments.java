@@ -3,6 +3,7 @@ package almanac.cli.terminal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import almanac.server.config.LocalPaths;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -35,6 +36,9 @@ public final class Arguments {
     public static Path path(String argument) {
         if (argument.isEmpty()) {
             throw new TypeConversionException("the path is empty. Name a file or a folder, or . for the current one");
+        }
+        if (LocalPaths.looksRemote(argument)) {
+            throw new TypeConversionException("it " + LocalPaths.NOT_LOCAL);
         }
         return Path.of(argument);
     }

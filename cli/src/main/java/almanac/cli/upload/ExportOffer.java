@@ -3,6 +3,7 @@ package almanac.cli.upload;
 import almanac.cli.terminal.Exit;
 import almanac.cli.terminal.Failure;
 import almanac.cli.terminal.Output;
+import almanac.cli.terminal.StandardOutput;
 import almanac.client.Csv;
 import almanac.client.JsonTree;
 import almanac.client.OutcomeUnknownException;
@@ -96,7 +97,7 @@ final class ExportOffer {
     @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again when there is no terminal.
     private static @Nullable Console terminal() {
         Console console = System.console();
-        return console != null && console.isTerminal() ? console : null;
+        return console != null && console.isTerminal() && !StandardOutput.isMoved() ? console : null;
     }
 
     private static boolean agrees(Console terminal, String question, boolean byDefault) {

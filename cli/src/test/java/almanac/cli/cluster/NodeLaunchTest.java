@@ -59,6 +59,16 @@ class NodeLaunchTest {
     }
 
     @Test
+    void aCollectorThatIsSetForAllJavaProgramsLeavesANodeWithOne() {
+        for (String variable : List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")) {
+            assertThat(command(new NodeLaunch(32, 64 << 10, Map.of(variable, "-Xss2m -XX:+UseG1GC")), "serve-1"))
+                    .containsSubsequence("-XX:-UseG1GC", "-XX:+UseZGC");
+        }
+        assertThat(command(new NodeLaunch(32, 64 << 10, Map.of("_JAVA_OPTIONS", "-XX:+UseG1GC")), "serve-1"))
+                .doesNotContain("-XX:+UseZGC");
+    }
+
+    @Test
     void onSeparateMachinesHeapsAreTouchedAtTheStartUnlessTheOperatorSizesThem() {
         NodeConfig committer = new NodeConfig(
                 "commit-1",

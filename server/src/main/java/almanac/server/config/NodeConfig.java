@@ -30,6 +30,9 @@ public record NodeConfig(
     private static final Pattern ZONE = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
     public NodeConfig {
+        if (dir != null && LocalPaths.looksRemote(dir)) {
+            throw new IllegalArgumentException("the dir of " + id + " " + LocalPaths.NOT_LOCAL);
+        }
         if (zone != null && !ZONE.matcher(zone).matches()) {
             throw new IllegalArgumentException(
                     "the zone of " + id + " must be 1 to 63 letters, digits, dots, dashes or underscores");
