@@ -1,5 +1,7 @@
-"""Writes this folder's files with DuckDB 1.5 and PyArrow 25. types.csv is DuckDB's own text for the values."""
+"""Writes this folder's files with DuckDB 1.5, PyArrow 25 and fastparquet. types.csv is DuckDB's own text for the values."""
 import duckdb
+import fastparquet
+import pandas as pd
 import pyarrow.parquet as pq
 
 duckdb.sql("""
@@ -41,3 +43,9 @@ encodings = dict(id="DELTA_BYTE_ARRAY", text="DELTA_LENGTH_BYTE_ARRAY", big="DEL
 pq.write_table(types, "arrow-v2-plain.parquet", compression="none", data_page_version="2.0", row_group_size=70,
                use_dictionary=["tiny"], column_encoding=encodings, **plain)
 pq.write_table(types.select(["id", "local"]), "arrow-int96.parquet", use_deprecated_int96_timestamps=True, **plain)
+
+gaps = pd.DataFrame(dict(k=range(4), first=pd.Categorical([7, None, None, None]), last=pd.Categorical([None, None, "a", "b"]),
+                         flag=pd.Categorical([True, False, None, True]), never=pd.Categorical([None] * 4)))
+for version in (1, 2):
+    fastparquet.writer.DATAPAGE_VERSION = version
+    fastparquet.write(f"fastparquet-gaps-v{version}.parquet", gaps, row_group_offsets=2, stats=False)

@@ -1,5 +1,7 @@
 package almanac.readers.parquet;
 
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.column.values.dictionary.DictionaryValuesReader;
 import almanac.readers.csv.RowText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -100,19 +102,28 @@ final class ColumnPages {
         ByteBuffer page = ByteBuffer.wrap(unpack(header)).order(ByteOrder.LITTLE_ENDIAN);
         int count = valuesIn(header);
         if (header.getType() == PageType.DICTIONARY_PAGE) {
-            DictionaryPage entries = new DictionaryPage(BytesInput.from(page.array()), count, decoder(Encoding.PLAIN));
-            dictionary = entries.getEncoding().initDictionary(column.descriptor(), entries);
+dictionary = dictionaryOf(page.array(), count);
             return;
         }
         int levelBytes = levelBytes(header, page);
+        int present = count;
         if (column.mayBeNull()) {
             ByteBuffer runs = page.slice(page.position(), levelBytes);
             StatedSizes.checkRuns(runs, 1, count);
+ present = StatedSizes.countPresent(runs, count);
             levels = new RunLengthBitPackingHybridDecoder(1, ByteBufferInputStream.wrap(runs));
         }
         ByteBuffer rest = page.position(page.position() + levelBytes).slice();
-        values = rest.hasRemaining() ? valuesOf(encodingOf(header), rest, count) : null;
+        values = present > 0 && rest.hasRemaining() ? valuesOf(encodingOf(header), rest, count, present) : null;
         leftInPage = count;
+    }
+
+    private Dictionary dictionaryOf(byte[] page, int count) throws IOException {
+        if (column.descriptor().getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BOOLEAN) {
+            return new BooleanDictionary(page, count);
+        }
+        DictionaryPage entries = new DictionaryPage(BytesInput.from(page), count, decoder(Encoding.PLAIN));
+        return entries.getEncoding().initDictionary(column.descriptor(), entries);
     }
 
     /** Moves to where the levels start, which say what is null. */
@@ -127,13 +138,17 @@ final class ColumnPages {
         return column.mayBeNull() ? page.getInt() : 0;
     }
 
-    private ValuesReader valuesOf(Encoding encoding, ByteBuffer bytes, int count) throws IOException {
-        StatedSizes.checkValues(encoding, bytes, count);
+    private ValuesReader valuesOf(Encoding encoding, ByteBuffer bytes, int count, int present) throws IOException {
+        StatedSizes.checkValues(encoding, bytes, count, present);
         ValuesReader reader = decoder(encoding).usesDictionary()
-                ? decoder(encoding).getDictionaryBasedValuesReader(column.descriptor(), ValuesType.VALUES, dictionary)
+                ? dictionaryReader()
                 : decoder(encoding).getValuesReader(column.descriptor(), ValuesType.VALUES);
         reader.initFromPage(count, ByteBufferInputStream.wrap(bytes));
         return reader;
+    }
+
+    private ValuesReader dictionaryReader() {
+        return dictionary instanceof BooleanDictionary booleans ? booleans.reader() : new DictionaryValuesReader(dictionary);
     }
 
     private byte[] unpack(PageHeader header) throws IOException {

@@ -29,14 +29,19 @@ final class StatedSizes {
                 };
     }
 
-    /** Cuts off what a writer put after the values. {@code values} counts the nulls too. */
-    static void checkValues(Encoding encoding, ByteBuffer page, int values) throws IOException {
+    /**
+     * Looks only as far as the decoder will, since writers leave padding and empty runs after the last value.
+     *
+     * @param values counts the nulls too
+     * @param present those that are not null
+     */
+    static void checkValues(Encoding encoding, ByteBuffer page, int values, int present) throws IOException {
         ByteBufferInputStream in = ByteBufferInputStream.wrap(page);
         switch (encoding) {
-            case RLE -> checkRuns(in.slice(BytesUtils.readIntLittleEndian(in)), 1, values);
+            case RLE -> checkRuns(in.slice(BytesUtils.readIntLittleEndian(in)), 1, present);
             case RLE_DICTIONARY, PLAIN_DICTIONARY -> {
                 int width = in.available() == 0 ? 0 : in.read();
-                page.limit(page.limit() - paddingAfterRuns(in.slice(in.available()), width, values));
+                checkRuns(in.slice(in.available()), width, present);
             }
             case DELTA_BINARY_PACKED, DELTA_LENGTH_BYTE_ARRAY -> checkDeltas(page, values);
             case DELTA_BYTE_ARRAY -> {
@@ -54,25 +59,36 @@ final class StatedSizes {
 
     /** For the hybrid of run lengths and bit packing. */
     static void checkRuns(ByteBuffer runs, int width, int values) throws IOException {
-        require(paddingAfterRuns(runs, width, values) == 0);
-    }
-
-    /** The bytes from the first run of no values on. The decoder must not see those, or it would repeat its last value. */
-    private static int paddingAfterRuns(ByteBuffer runs, int width, int values) throws IOException {
         ByteBufferInputStream in = ByteBufferInputStream.wrap(runs);
         for (long seen = 0; seen < values && in.available() > 0; ) {
-            int left = in.available();
             int header = BytesUtils.readUnsignedVarInt(in);
-            if (header == 0) {
-                return left;
-            }
             long count = Integer.toUnsignedLong(header) >>> 1;
             boolean isPacked = (header & 1) == 1;
             require(count > 0 && (!isPacked || 8 * count <= Math.min(values, 8L * runs.remaining()) + SLACK_VALUES));
             seen += isPacked ? 8 * count : count;
             in.skipFully(Math.min(in.available(), isPacked ? count * width : Math.ceilDiv(width, 8)));
         }
-        return 0;
+    }
+
+    /** How many of a page's values are not null. Its levels, of one bit each, have passed {@link #checkRuns}. */
+    static int countPresent(ByteBuffer levels, int values) throws IOException {
+        ByteBufferInputStream in = ByteBufferInputStream.wrap(levels);
+        int present = 0;
+        for (int left = values; left > 0; ) {
+            int header = BytesUtils.readUnsignedVarInt(in);
+            if ((header & 1) == 0) {
+                int repeats = Math.min(left, header >>> 1);
+                present += in.read() == 0 ? 0 : repeats;
+                left -= repeats;
+                continue;
+            }
+            for (int bytes = header >>> 1; bytes > 0 && left > 0; bytes--) {
+                int bits = Math.min(left, Byte.SIZE);
+                present += Integer.bitCount(in.read() & ((1 << bits) - 1));
+                left -= bits;
+            }
+        }
+        return present;
     }
 
     /** Returns how many values there are. */

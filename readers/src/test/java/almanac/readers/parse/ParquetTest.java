@@ -86,6 +86,13 @@ class ParquetTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"fastparquet-gaps-v1.parquet", "fastparquet-gaps-v2.parquet"})
+    void emptyPagesAndDictionariesOfAnyTypeAreRead(String name) throws IOException {
+        assertThat(parse(file(name)).rows().stream().map(row -> String.join(",", row)))
+                .containsExactly("0,7,,true,", "1,,,false,", "2,,a,,", "3,,b,true,");
+    }
+
     @Test
     void columnThatIsNotTextIsNamed() {
         assertThat(Uploads.refusal(() -> parse(file("nested.parquet")))).hasMessageContaining("tags", "to_json");
