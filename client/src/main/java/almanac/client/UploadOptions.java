@@ -51,6 +51,19 @@ public final class UploadOptions {
         return with("match", match);
     }
 
+    /**
+     * For {@link Match#CIDR}: the key is a range's first address, and this column has its last. Each of the range's prefixes
+     * becomes a row. With {@code none}, keys without a length are single addresses.
+     */
+    public UploadOptions rangeEnd(String column) {
+        return with("range_end", column);
+    }
+
+    /** For {@link Match#CIDR}: this column has each key's length or netmask. */
+    public UploadOptions rangePrefix(String column) {
+        return with("range_prefix", column);
+    }
+
     /** The version that the file was made from. Later edits then refuse the upload, unless told to rebase. */
     public UploadOptions base(long version) {
         return with("base", version);

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 final class FileOptions {
     private static final Pattern API_SPELLING = Pattern.compile(
             "(?<= )(base|on_conflict|on_clash|allow_shrink|expect_rows|rename|overwrite_edits|dry_run|duplicates|allow_empty|allow_schema_change|delimiter|charset|key|match|format"
-                    + "|columns|skip_lines|comment|escape|quote|trim|report_lines|trailing_comments|as_edits|delete_column)=");
+                    + "|columns|skip_lines|comment|escape|quote|trim|report_lines|trailing_comments|range_end|range_prefix|as_edits|delete_column)=");
 
     @Mixin
     BaseOptions base = new BaseOptions();

@@ -68,6 +68,23 @@ final class LayoutOptions {
         query.put("report_lines", choice);
     }
 
+    @Option(
+            names = "--range-end",
+            paramLabel = "COLUMN",
+            description =
+                    "With --match cidr: the key is a range's first address, and this column has its last. With none, keys are single addresses.")
+    void rangeEnd(String column) {
+        query.put("range_end", column);
+    }
+
+    @Option(
+            names = "--range-prefix",
+            paramLabel = "COLUMN",
+            description = "With --match cidr: this column has each key's length or netmask.")
+    void rangePrefix(String column) {
+        query.put("range_prefix", column);
+    }
+
     /** Those that were given, by their names in the API. */
     Map<String, String> query() {
         return query;

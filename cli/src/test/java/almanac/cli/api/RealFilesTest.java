@@ -147,6 +147,25 @@ class RealFilesTest extends ApiContract {
     }
 
     @Test
+    void aFileOfFirstAndLastAddressesAnswersForAllBetweenThem() {
+        String file = "start_ip,end_ip,cc\n192.0.2.0,192.0.2.191,AA\n";
+        assertThat(replace("match=cidr", file).text()).contains("range_end=end_ip");
+        replace("range_end=end_ip", file).fails(400, "invalid_request");
+        replace("match=cidr&range_end=last", file).fails(400, "unknown_column");
+        long version = replace("match=cidr&range_end=end_ip", file)
+                .ok()
+                .required("version")
+                .asLong();
+        JsonNode found = http.post(
+                        table + "/lookup", "{'keys':['192.0.2.191','192.0.2.192'],'min_version':" + version + "}")
+                .ok();
+        assertThat(found.at("/rows/0/cc").asString()).isEqualTo("AA");
+        assertThat(found.at("/rows/1").isNull()).isTrue();
+        replace("", http.get(table + "/export").text()).ok();
+        assertThat(rows()).containsExactly("192.0.2.0/25,192.0.2.191,AA", "192.0.2.128/26,192.0.2.191,AA");
+    }
+
+    @Test
     void curlsOtherWaysOfSendingAFileAreNamed() {
         Http.Reply form =
                 http.with("Content-Type", "multipart/form-data; boundary=x").post(table + "/replace", PRICES);

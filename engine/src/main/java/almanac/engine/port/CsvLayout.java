@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param trim whether spaces around cells are padding
  * @param skipReportLines whether a repeated header, an underline and a count of rows are left out, or are rows
  * @param skipTrailingComments whether the comment's mark after a space ends a line's cells, or is text
+ * @param rangeEnd in a file of any format, the column with the last address of each key's range, or {@link #NO_RANGE_END}
+ * @param rangePrefix likewise, the column with each key's length or netmask
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record CsvLayout(
@@ -25,6 +27,15 @@ public record CsvLayout(
         @Nullable Boolean quotes,
         @Nullable Boolean trim,
         @Nullable Boolean skipReportLines,
-        @Nullable Boolean skipTrailingComments) {
-    public static final CsvLayout UNSTATED = new CsvLayout(null, null, null, null, null, null, null, null);
+        @Nullable Boolean skipTrailingComments,
+        @Nullable String rangeEnd,
+        @Nullable String rangePrefix) {
+    public static final CsvLayout UNSTATED = new CsvLayout(null, null, null, null, null, null, null, null, null, null);
+
+    /** Says that keys without a length are single addresses. */
+    public static final String NO_RANGE_END = "none";
+
+    public boolean statesRanges() {
+        return rangeEnd != null || rangePrefix != null;
+    }
 }

@@ -34,15 +34,23 @@ public record IpRange(long high, long low, int length, boolean isV4, boolean isA
         if (end < to && length < 0) {
             return null;
         }
-        long v4 = parseV4(text, from, end);
-        IpRange address = v4 >= 0 ? new IpRange(v4 << V4_BITS, 0, V4_BITS, true, true) : parseV6(text, from, end);
+        IpRange address = parseAddress(text, from, end);
         if (address == null || length > address.length) {
             return null;
         }
-        IpRange range = length < 0 ? address : address.cutTo(length);
-        return range.length > MAPPED.length && range.high == 0 && range.low >>> V4_BITS == 0xffff
-                ? new IpRange(range.low << V4_BITS, 0, range.length - MAPPED.length, true, range.isAddress)
-                : range;
+        return (length < 0 ? address : address.cutTo(length)).unmapped();
+    }
+
+    /** In the family that it is written in. */
+    static @Nullable IpRange parseAddress(byte[] text, int from, int to) {
+        long v4 = parseV4(text, from, to);
+        return v4 >= 0 ? new IpRange(v4 << V4_BITS, 0, V4_BITS, true, true) : parseV6(text, from, to);
+    }
+
+    IpRange unmapped() {
+        return length > MAPPED.length && high == 0 && low >>> V4_BITS == 0xffff
+                ? new IpRange(low << V4_BITS, 0, length - MAPPED.length, true, isAddress)
+                : this;
     }
 
     /** The range of that length which holds this one. */

@@ -23,6 +23,7 @@ public final class RecordWriter {
     private final int[] starts;
     private final int[] lengths;
     private final Encoder storedKey = new Encoder();
+    private final @Nullable SplitRanges splitRanges;
     private int keyBytes;
     private int valueBytes;
 
@@ -34,6 +35,7 @@ public final class RecordWriter {
         this.kind = places.kind();
         this.starts = starts;
         this.lengths = lengths;
+        splitRanges = places.doubtsRanges() ? new SplitRanges(places, starts, lengths) : null;
     }
 
     /** Returns what is wrong with the row, or null if it may now be written. */
@@ -84,10 +86,13 @@ public final class RecordWriter {
         return position + length;
     }
 
-    /** Returns its bytes, or those of a spelling that is over the limit, by which no lookup could ask for it. */
+    /** Returns its bytes, or those of a spelling that is over the limit, by which no lookup could ask for it, or 0. */
     private int storeKey(KeyKind kind, byte[] text) {
         storedKey.clear();
         int longestForm = kind.write(text, starts, lengths, places.key(), storedKey);
+        if (splitRanges != null && splitRanges.doubt(text) != null) {
+            return 0;
+        }
         return longestForm == 0 || longestForm > Limits.KEY_BYTES ? longestForm : storedKey.size();
     }
 
@@ -98,12 +103,17 @@ public final class RecordWriter {
                             + " bytes, as it is spelled or in its stored form. Shorten it."
                     : RecordScanner.ROW_TOO_LONG;
         }
+        String doubt = splitRanges == null ? null : splitRanges.doubt(text);
+        if (doubt != null) {
+            return doubt;
+        }
         List<String> names =
                 Arrays.stream(places.key()).mapToObj(places.names()::get).toList();
         String where = "the key (column " + names.stream().collect(Collectors.joining("\", \"", "\"", "\"")) + ") is ";
         return kind == null || lengths[key] == 0
                 ? where + "empty. Fill it in or remove the row."
                 : where + Problem.quote(new String(text, starts[key], lengths[key], UTF_8)) + ", but must be "
-                        + kind.demand() + ". Mend it or remove the row.";
+                        + kind.demand() + ". Mend it or remove the row."
+                        + (splitRanges == null ? "" : splitRanges.cure(text));
     }
 }

@@ -1,7 +1,6 @@
 package almanac.readers.csv;
 
 import almanac.engine.port.SkippedLines;
-import almanac.format.cells.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one chunk, checks them, and writes each as a base record. Methods throw {@link CsvFault}. */
@@ -9,11 +8,7 @@ public final class RowReader implements RowSource {
     /** Room needed after the text, and after a written record. */
     public static final int PADDING_BYTES = RecordScanner.PADDING_BYTES;
 
-    public record Columns(Header header, Places places) {
-        public static Columns of(Header header, Schema schema) {
-            return new Columns(header, Places.of(header.names(), schema));
-        }
-    }
+    public record Columns(Header header, Places places) {}
 
     private final byte[] text;
     private final int length;

@@ -3,6 +3,7 @@ package almanac.readers.options;
 import static java.util.Objects.requireNonNullElse;
 
 import almanac.engine.core.Encoding;
+import almanac.engine.core.ErrorCode;
 import almanac.engine.port.CsvLayout;
 import almanac.engine.port.RowParser.Dialect;
 import java.util.List;
@@ -34,7 +35,13 @@ public final class CsvOptions {
                 choice(given, "quote", "double", "none"),
                 given.flag("trim"),
                 choice(given, "report_lines", "skip", "keep"),
-                choice(given, "trailing_comments", "skip", "keep"));
+                choice(given, "trailing_comments", "skip", "keep"),
+                given.text("range_end"),
+                given.text("range_prefix"));
+        if (layout.rangeEnd() != null && layout.rangePrefix() != null) {
+            throw ErrorCode.INVALID_REQUEST.because(
+                    "A range has its last address or its length. Leave out range_end= or range_prefix=.");
+        }
         return layout.equals(CsvLayout.UNSTATED) ? null : layout;
     }
 

@@ -1,10 +1,10 @@
 package almanac.readers.parquet;
 
-import org.apache.parquet.column.values.ValuesReader;
-import org.apache.parquet.column.values.dictionary.DictionaryValuesReader;
 import java.util.Objects;
 import org.apache.parquet.column.Dictionary;
 import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.values.ValuesReader;
+import org.apache.parquet.column.values.dictionary.DictionaryValuesReader;
 
 /** The format allows a dictionary of any type, but the library reads none of booleans. */
 final class BooleanDictionary extends Dictionary {

@@ -1,7 +1,5 @@
 package almanac.readers.parquet;
 
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.column.values.dictionary.DictionaryValuesReader;
 import almanac.readers.csv.RowText;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,12 +11,14 @@ import org.apache.parquet.column.Dictionary;
 import org.apache.parquet.column.ValuesType;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.values.ValuesReader;
+import org.apache.parquet.column.values.dictionary.DictionaryValuesReader;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of one column of a row group, with one page in memory besides the dictionary. One thread at a time. */
@@ -102,7 +102,7 @@ final class ColumnPages {
         ByteBuffer page = ByteBuffer.wrap(unpack(header)).order(ByteOrder.LITTLE_ENDIAN);
         int count = valuesIn(header);
         if (header.getType() == PageType.DICTIONARY_PAGE) {
-dictionary = dictionaryOf(page.array(), count);
+            dictionary = dictionaryOf(page.array(), count);
             return;
         }
         int levelBytes = levelBytes(header, page);
@@ -110,7 +110,7 @@ dictionary = dictionaryOf(page.array(), count);
         if (column.mayBeNull()) {
             ByteBuffer runs = page.slice(page.position(), levelBytes);
             StatedSizes.checkRuns(runs, 1, count);
- present = StatedSizes.countPresent(runs, count);
+            present = StatedSizes.countPresent(runs, count);
             levels = new RunLengthBitPackingHybridDecoder(1, ByteBufferInputStream.wrap(runs));
         }
         ByteBuffer rest = page.position(page.position() + levelBytes).slice();
@@ -148,7 +148,9 @@ dictionary = dictionaryOf(page.array(), count);
     }
 
     private ValuesReader dictionaryReader() {
-        return dictionary instanceof BooleanDictionary booleans ? booleans.reader() : new DictionaryValuesReader(dictionary);
+        return dictionary instanceof BooleanDictionary booleans
+                ? booleans.reader()
+                : new DictionaryValuesReader(dictionary);
     }
 
     private byte[] unpack(PageHeader header) throws IOException {

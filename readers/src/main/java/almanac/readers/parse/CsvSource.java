@@ -7,6 +7,7 @@ import almanac.engine.core.ErrorCode;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.CsvLayout;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.engine.port.SkippedLines;
@@ -14,6 +15,7 @@ import almanac.format.cells.Schema;
 import almanac.readers.csv.CsvFault;
 import almanac.readers.csv.Header;
 import almanac.readers.csv.HeaderSearch;
+import almanac.readers.csv.Places;
 import almanac.readers.csv.RecordCutter;
 import almanac.readers.csv.RowReader;
 import almanac.readers.csv.Slice;
@@ -47,6 +49,7 @@ final class CsvSource implements RowParser.Source {
     }
 
     private final Body body;
+    private final CsvLayout layout;
     private final int part;
     private final Lanes lanes;
     private final TextMemory memory;
@@ -65,6 +68,7 @@ final class CsvSource implements RowParser.Source {
 
     CsvSource(Body body, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory) {
         this.body = body;
+        this.layout = dialect.layout();
         this.part = part;
         this.lanes = lanes;
         this.memory = memory;
@@ -91,7 +95,8 @@ final class CsvSource implements RowParser.Source {
 
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
-        RowReader.Columns columns = RowReader.Columns.of(requireNonNull(header), schema);
+        Header top = requireNonNull(header);
+        RowReader.Columns columns = new RowReader.Columns(top, Places.of(top.names(), schema, layout));
         ChunkQueue<T> pipeline =
                 new ChunkQueue<>(memory, FileFormat.CSV, part, columns.header().firstRowLine());
         ChunkParser.TextRows reader = (text, length) -> new RowReader(columns, text, length);

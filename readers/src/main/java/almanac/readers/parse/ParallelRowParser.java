@@ -40,6 +40,13 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
 
     @Override
     public CompletableFuture<Source> open(Body body, Dialect dialect, int part, long quotaBytes) {
+        CompletableFuture<Source> file = openAsWritten(body, dialect, part, quotaBytes);
+        return RangeSource.isNeededFor(dialect.layout())
+                ? file.thenApply(source -> new RangeSource(source, dialect, part, lanes, memory))
+                : file;
+    }
+
+    private CompletableFuture<Source> openAsWritten(Body body, Dialect dialect, int part, long quotaBytes) {
         try {
             if (dialect.encoding().format() == FileFormat.CSV) {
                 return new CsvSource(body, dialect, part, lanes, memory).readHeader();
@@ -69,8 +76,17 @@ public final class ParallelRowParser implements RowParser, AutoCloseable {
     /** An option that can't be followed is never passed over. */
     private static void refuseCsvOptions(Dialect dialect) {
         boolean isJson = dialect.encoding().format() == FileFormat.JSONL;
-        CsvLayout allowed =
-                new CsvLayout(isJson ? dialect.layout().columns() : null, null, null, null, null, null, null, null);
+        CsvLayout allowed = new CsvLayout(
+                isJson ? dialect.layout().columns() : null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                dialect.layout().rangeEnd(),
+                dialect.layout().rangePrefix());
         if (dialect.delimiter() != null
                 || !dialect.layout().equals(allowed)
                 || (!isJson && dialect.encoding().charset() != null)) {

@@ -6,6 +6,7 @@ import almanac.engine.core.AlmanacException;
 import almanac.engine.core.FileFormat;
 import almanac.engine.core.Limits;
 import almanac.engine.port.Body;
+import almanac.engine.port.CsvLayout;
 import almanac.engine.port.FileDigests;
 import almanac.engine.port.RowParser;
 import almanac.format.cells.Schema;
@@ -49,6 +50,7 @@ final class ThreadedSource implements RowParser.Source {
             Thread.ofPlatform().daemon().name("parse-file").factory());
     private final Body body;
     private final FileFormat format;
+    private final CsvLayout layout;
     private final int part;
 
     /** Fails when the source is closed. */
@@ -62,6 +64,7 @@ final class ThreadedSource implements RowParser.Source {
     ThreadedSource(Body body, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory) {
         this.body = body;
         this.format = dialect.encoding().format();
+        this.layout = dialect.layout();
         this.part = part;
         this.lanes = lanes;
         this.memory = memory;
@@ -85,7 +88,7 @@ final class ThreadedSource implements RowParser.Source {
 
     @Override
     public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
-        Places places = Places.of(header, schema);
+        Places places = Places.of(header, schema, layout);
         ChunkQueue<T> queue = new ChunkQueue<>(memory, format, part, 1);
         open.whenComplete((_, _) -> queue.discardRest());
         run(queue.end(), () -> {

@@ -164,7 +164,7 @@ final class Uploads {
     }
 
     static Dialect dialect(FileFormat format, @Nullable String columns) {
-        CsvLayout layout = new CsvLayout(columns, null, null, null, null, null, null, null);
+        CsvLayout layout = new CsvLayout(columns, null, null, null, null, null, null, null, null, null);
         return new Dialect(new Encoding(Encoding.Compression.NONE, null, format), null, layout, false);
     }
 

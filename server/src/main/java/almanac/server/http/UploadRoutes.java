@@ -61,7 +61,9 @@ final class UploadRoutes {
         "quote",
         "trim",
         "report_lines",
-        "trailing_comments"
+        "trailing_comments",
+        "range_end",
+        "range_prefix"
     };
 
     private final Engine engine;

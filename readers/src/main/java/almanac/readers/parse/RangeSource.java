@@ -1,0 +1,95 @@
+package almanac.readers.parse;
+
+import almanac.engine.port.CsvLayout;
+import almanac.engine.port.FileDigests;
+import almanac.engine.port.RowParser;
+import almanac.format.cells.Schema;
+import almanac.format.rows.RowFile;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A file of any format whose ranges of addresses are not written as prefixes. One row may become hundreds, so its chunks are
+ * kept as they were written, and a chunk of {@link RangeRows} is made only when it is asked for.
+ */
+record RangeSource(RowParser.Source file, RowParser.Dialect dialect, int part, Lanes lanes, TextMemory memory)
+        implements RowParser.Source {
+    static boolean isNeededFor(CsvLayout layout) {
+        return layout.statesRanges() && !CsvLayout.NO_RANGE_END.equals(layout.rangeEnd());
+    }
+
+    @Override
+    public List<String> header() {
+        return file.header();
+    }
+
+    @Override
+    public List<String> headerFor(Supplier<List<String>> tableColumns) {
+        return file.headerFor(tableColumns);
+    }
+
+    @Override
+    public <T> RowParser.Reading<T> read(Schema schema, Supplier<RowParser.Handler<T>> handlers) {
+        RangeRows rows = new RangeRows(schema, dialect, part, memory.chunkBytes());
+        return new Expanding<>(file.read(rows.asWritten(), Packing::new), rows, handlers, lanes);
+    }
+
+    @Override
+    public CompletableFuture<FileDigests> skip() {
+        return file.skip();
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private record Expanding<T>(
+            RowParser.Reading<RowFile.Frames> written,
+            RangeRows rows,
+            Supplier<RowParser.Handler<T>> handlers,
+            Lanes lanes)
+            implements RowParser.Reading<T> {
+        @Override
+        public CompletableFuture<Optional<RowParser.Chunk<T>>> next() {
+            if (rows.hasMore()) {
+                return CompletableFuture.supplyAsync(() -> Optional.of(expand()), lanes.bulk);
+            }
+            return written.next().thenCompose(chunk -> {
+                chunk.ifPresent(rows::take);
+                return chunk.isPresent() ? next() : CompletableFuture.completedFuture(Optional.empty());
+            });
+        }
+
+        @Override
+        public CompletableFuture<RowParser.Totals> end() {
+            return written.end();
+        }
+
+        @Override
+        public void discardRest() {
+            written.discardRest();
+        }
+
+        private RowParser.Chunk<T> expand() {
+            rows.startChunk();
+            return ChunkParser.ofThread().parse(rows, handlers.get()).chunk();
+        }
+    }
+
+    private static final class Packing implements RowParser.Handler<RowFile.Frames> {
+        private final RowFile.Packer packer = new RowFile.Packer();
+
+        @Override
+        public void accept(byte[] records, int length, int rows) {
+            packer.addFrame(records, length, rows);
+        }
+
+        @Override
+        public RowFile.Frames finish() {
+            return packer.take();
+        }
+    }
+}
