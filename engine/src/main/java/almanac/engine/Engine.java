@@ -8,6 +8,9 @@ import almanac.engine.clean.TenantRemoval;
 import almanac.engine.cluster.WritesInHand;
 import almanac.engine.commit.Committer;
 import almanac.engine.copy.Copies;
+import almanac.engine.copy.CopyFiles;
+import almanac.engine.copy.CopyRanges;
+import almanac.engine.copy.LateRoutes;
 import almanac.engine.core.Role;
 import almanac.engine.core.TableName;
 import almanac.engine.history.History;
@@ -20,6 +23,7 @@ import almanac.engine.place.Balancer;
 import almanac.engine.place.StoreChange;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.RowParser;
+import almanac.engine.port.Scheduler;
 import almanac.engine.port.StoreNodes;
 import almanac.engine.protocol.Builders;
 import almanac.engine.protocol.Writes;
@@ -107,8 +111,7 @@ public final class Engine {
         committer = node.members().with(Role.COMMIT).contains(node.id())
                 ? new Committer(node, history, budget, quotas)
                 : null;
-        copies =
-                node.members().with(Role.SERVE).contains(node.id()) ? new Copies(node, disk, openFiles, rowSets) : null;
+        copies = node.members().with(Role.SERVE).contains(node.id()) ? newCopies(openFiles) : null;
         rebaseHost = copies == null ? null : new RebaseHost(node, local, budget, copies::reportDamage);
         lookups = new Lookups(node, copies, rates, budget);
         fitness = new Fitness(node, committer != null, this::hasLoadedCopies);
@@ -122,6 +125,18 @@ public final class Engine {
                         new Uploads(node, log, history, parser),
                         new PartUploads(node, writes, log, parser, disk::isSound),
                         new Purges(node, log, folds));
+    }
+
+    private Copies newCopies(OpenFiles openFiles) {
+        Scheduler scheduler = node.scheduler();
+        CopyFiles files = new CopyFiles(
+                scheduler,
+                node.files(),
+                openFiles,
+                rowSets,
+                new LateRoutes(node.id(), node.holders(), node.members()::isLive, scheduler::random),
+                new CopyRanges(scheduler, node.workspace(), openFiles));
+        return new Copies(node.id(), node.settings(), node.catalog(), node.holders(), disk, files);
     }
 
     private void reloadCopiesWith(Set<FileRef> damaged, RowSet rows) {
@@ -153,7 +168,7 @@ public final class Engine {
                 new Balancer(node, cleaner).start();
             }
             if (copies != null) {
-                copies.start();
+                copies.start(node.calls());
             } else {
                 disk.deleteLeftovers();
             }

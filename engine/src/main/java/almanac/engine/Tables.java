@@ -183,7 +183,7 @@ public final class Tables {
         Table table = history.existing(name);
         Map<Long, Census.Report> expected = new HashMap<>();
         List<CopyCheck> checks = new ArrayList<>();
-        for (String holder : node.placement(name).holders()) {
+        for (String holder : node.holders().all(name)) {
             try {
                 Census.Ask ask = new Census.Ask(name, table.version(), Lookups.MAX_WAIT_MILLIS, Census.Depth.DIGEST);
                 Census.Report copy = node.members().call(holder, ask, 3_600_000);
@@ -218,7 +218,7 @@ public final class Tables {
         if (table.snapshot().edits().isEmpty()) {
             return new Counted(table, table.base().file().rows());
         }
-        for (String holder : node.members().liveFirst(node.placement(name).holders())) {
+        for (String holder : node.members().liveFirst(node.holders().all(name))) {
             try {
                 Census.Ask ask = new Census.Ask(name, table.version(), ASK_MILLIS, Census.Depth.ROWS);
                 Census.Report report = node.members().call(holder, ask, 60_000);

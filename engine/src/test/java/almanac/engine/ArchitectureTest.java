@@ -56,6 +56,17 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
+    @Test
+    void copiesTakeOnlyTheServicesThatTheyUse() {
+        noClasses()
+                .that()
+                .resideInAPackage("almanac.engine.copy")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("almanac.engine.node")
+                .check(CLASSES);
+    }
+
     private static void forbidClasses(String names) {
         noClasses().should().dependOnClassesThat().haveNameMatching(names).check(CLASSES);
     }

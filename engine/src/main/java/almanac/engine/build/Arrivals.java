@@ -1,7 +1,6 @@
 package almanac.engine.build;
 
 import almanac.engine.catalog.Versioned;
-import almanac.engine.copy.Staging;
 import almanac.engine.protocol.Part;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;

@@ -2,7 +2,6 @@ package almanac.engine.build;
 
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Horizon;
-import almanac.engine.copy.Staging;
 import almanac.engine.core.TableName;
 import almanac.engine.history.ClearedKeys;
 import almanac.engine.history.History;

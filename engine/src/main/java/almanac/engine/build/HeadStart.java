@@ -1,6 +1,5 @@
 package almanac.engine.build;
 
-import almanac.engine.copy.Staging;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.node.Node;

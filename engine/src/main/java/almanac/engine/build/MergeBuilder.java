@@ -3,7 +3,6 @@ package almanac.engine.build;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import almanac.engine.admit.Workspace;
-import almanac.engine.copy.CopiedFile;
 import almanac.engine.history.ObjectWriter;
 import almanac.engine.history.RunWriter;
 import almanac.engine.history.TableScan;

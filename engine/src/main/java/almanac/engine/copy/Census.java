@@ -2,7 +2,7 @@ package almanac.engine.copy;
 
 import almanac.engine.cluster.Call;
 import almanac.engine.core.TableName;
-import almanac.engine.node.Node;
+import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
 import almanac.format.bytes.Encoder;
 import almanac.format.cells.KeyHash;
@@ -53,12 +53,14 @@ public final class Census {
     private static final int KEYS_AT_ONCE = 1024;
     private static final int SLICES_AT_ONCE = 4;
 
-    private final Node node;
+    private final Scheduler scheduler;
+    private final int sliceBytes;
     private final Copies copies;
     private final Map<Copy, CompletableFuture<Boolean>> counting = new HashMap<>();
 
-    Census(Node node, Copies copies) {
-        this.node = node;
+    Census(Scheduler scheduler, int sliceBytes, Copies copies) {
+        this.scheduler = scheduler;
+        this.sliceBytes = sliceBytes;
         this.copies = copies;
     }
 
@@ -86,7 +88,7 @@ public final class Census {
 
     Report answer(Ask ask) {
         Copy copy = copies.await(ask.table(), ask.version(), ask.waitMillis());
-        TableView view = copy == null ? null : copy.view;
+        TableView view = copy == null ? null : copy.view();
         if (copy == null || view == null || ask.depth() == Depth.VERSION) {
             return new Report(view == null ? 0 : view.version(), 0, 0);
         }
@@ -98,10 +100,10 @@ public final class Census {
 
     /** What a layer of edits adds depends only on the rows below it, which no compaction changes; so each is counted once. */
     private long count(Copy copy, TableView view) {
-        Base base = Objects.requireNonNull(copy.base).get();
+        Base base = Objects.requireNonNull(copy.held()).base().get();
         // A count of many edits takes seconds, so those who ask meanwhile wait for its results.
         while (counting.containsKey(copy)) {
-            node.await(counting.get(copy));
+            scheduler.await(counting.get(copy));
         }
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         counting.put(copy, done);
@@ -134,10 +136,10 @@ public final class Census {
         int bits = bitsFor(top);
         LongAdder added = new LongAdder();
         Tasks.forEach(
-                node.scheduler(),
+                scheduler,
                 1 << bits,
                 SLICES_AT_ONCE,
-                index -> added.add(node.compute(() -> {
+                index -> added.add(scheduler.computed(() -> {
                     List<byte[]> keys = new ArrayList<>();
                     List<byte[]> partial = new ArrayList<>();
                     long whole = 0;
@@ -171,10 +173,10 @@ public final class Census {
         IndexedRows rows = view.rows();
         if (rows != null) {
             Tasks.forEach(
-                    node.scheduler(),
+                    scheduler,
                     rows.set().files().size(),
                     2,
-                    file -> node.compute(() -> {
+                    file -> scheduler.computed(() -> {
                         Encoder shown = new Encoder();
                         rows.file(file).forEachBatch(records -> {
                             shown.clear();
@@ -186,10 +188,10 @@ public final class Census {
         }
         int bits = bitsFor(layers);
         Tasks.forEach(
-                node.scheduler(),
+                scheduler,
                 1 << bits,
                 2,
-                index -> node.compute(() -> digest.add(MergeCursor.of(layers, view.hash(), new Slice(bits, index))
+                index -> scheduler.computed(() -> digest.add(MergeCursor.of(layers, view.hash(), new Slice(bits, index))
                         .rows())));
         return digest.of(view.version());
     }
@@ -203,6 +205,6 @@ public final class Census {
                     .sum();
             bits = Math.max(bits, Integer.numberOfTrailingZeros(layer.files().length));
         }
-        return Math.max(bits, Slice.bitsToSplit(bytes, node.sizes().sliceBytes()));
+        return Math.max(bits, Slice.bitsToSplit(bytes, sliceBytes));
     }
 }

@@ -4,9 +4,7 @@ import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
 import almanac.engine.core.TableName;
 import almanac.engine.task.Signal;
-import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
-import almanac.format.rows.IndexedRows;
 import almanac.format.view.TableView;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +17,10 @@ public final class Copy {
     final Signal published = new Signal();
     public final Warmth warmth = new Warmth();
 
-    /** Null until the first snapshot is loaded. */
-    public volatile @Nullable TableView view;
+    private CopyState state = CopyState.EMPTY;
+
+    /** That of a loaded state, kept here too so that a lookup follows one reference less. */
+    private volatile @Nullable TableView view;
 
     /** When the copy was last known to have all that was committed, or {@link #CURRENT} if it is level with the mirror. */
     volatile long currentAsOfMillis = Long.MIN_VALUE / 2;
@@ -35,31 +35,12 @@ public final class Copy {
     @Nullable
     Versioned<Pointer> wanted;
 
-    long generation;
-
-    /** The generation of the pointer whose files the store was found to lack, while loading still fails so. Otherwise 0. */
-    long damagedGeneration;
+    /** Null unless its last load failed. */
+    @Nullable
+    Setback setback;
 
     /** When it last fell behind its pointer. */
     public long behindSinceMillis;
-
-    /** Null while it holds nothing. */
-    @Nullable
-    HeldBase base;
-
-    /** What its base and its files take of the node's share of the heap. */
-    long heapBytes;
-
-    Map<FileRef, KeyedFile> files = Map.of();
-
-    /** What it holds of the node's open row sets. */
-    @Nullable
-    IndexedRows rows;
-    /** Nothing that it holds or is loading may be shown, and the workflow has yet to drop the files. */
-    boolean discarded;
-
-    /** Its next files didn't all fit on the disk, so it keeps none of them until they do. */
-    boolean outgrewDisk;
 
     /** Null while no workflow runs. */
     PropagationWorkflow.@Nullable Step step;
@@ -77,16 +58,59 @@ public final class Copy {
         this.name = name;
     }
 
+    /** Null unless it may answer. Any thread. */
+    public @Nullable TableView view() {
+        return view;
+    }
+
+    CopyState state() {
+        return state;
+    }
+
+    /** What it has acquired, whether or not it may answer from that. */
+    CopyState.@Nullable Loaded held() {
+        return switch (state) {
+            case CopyState.Empty _ -> null;
+            case CopyState.Loaded loaded -> loaded;
+            case CopyState.Withdrawn withdrawn -> withdrawn.held();
+        };
+    }
+
+    /** Of the pointer whose snapshot it holds, or 0. */
+    long generation() {
+        CopyState.Loaded held = held();
+        return held == null ? 0 : held.generation();
+    }
+
+    boolean outgrewDisk() {
+        return setback != null && setback.outgrewDisk();
+    }
+
     /** Whether it can't be loaded for lack of files, and knows of no later version that might mend that. */
     public boolean isDamaged(long minVersion) {
         return wanted != null
-                && wanted.generation() == damagedGeneration
+                && setback != null
+                && wanted.generation() == setback.damagedGeneration()
                 && wanted.get().version() >= minVersion;
     }
 
+    /** Takes what a load has brought, and answers from it unless the copy was withdrawn meanwhile. */
+    void publish(CopyState.Loaded next) {
+        setback = null;
+        become(state instanceof CopyState.Withdrawn ? new CopyState.Withdrawn(next) : next);
+    }
+
     /** Stops answering at once, also from what a running load brings. The next load starts from nothing. */
-    void discard() {
-        discarded = true;
-        view = null;
+    void withdraw() {
+        become(new CopyState.Withdrawn(held()));
+    }
+
+    void empty() {
+        become(CopyState.EMPTY);
+    }
+
+    private void become(CopyState next) {
+        state = next;
+        view = next instanceof CopyState.Loaded loaded ? loaded.view() : null;
     }
 }

@@ -1,6 +1,7 @@
 package almanac.engine.copy;
 
-import almanac.engine.node.Node;
+import almanac.engine.admit.Workspace;
+import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.task.Tasks;
 import almanac.format.cells.KeyKind;
@@ -20,32 +21,40 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a copy's next view its {@link RangeFilter}, if it is a table of ranges. Only new files are read. Tasks only. */
-final class CopyRanges {
+public final class CopyRanges {
     private static final int FILES_AT_ONCE = 4;
     private static final int LIGHT_RANGES = 4096;
 
-    private CopyRanges() {}
+    private final Scheduler scheduler;
+    private final Workspace workspace;
+    private final OpenFiles heap;
+
+    public CopyRanges(Scheduler scheduler, Workspace workspace, OpenFiles heap) {
+        this.scheduler = scheduler;
+        this.workspace = workspace;
+        this.heap = heap;
+    }
 
     /** If the heap has no room or a file can't be read, the view goes without. Its answers are still right, only slower. */
-    static TableView complete(Node node, OpenFiles heap, TableView next, @Nullable TableView last) {
+    TableView complete(TableView next, @Nullable TableView last) {
         TableView[] view = {next};
         if (next.schema().match() == KeyKind.Match.CIDR) {
             Tasks.attempt("reading ranges", () -> {
-                RangeFilter filter = filterOf(node, heap, next, last);
+                RangeFilter filter = filterOf(next, last);
                 view[0] = filter == null ? next : next.withRanges(filter);
             });
         }
         return view[0];
     }
 
-    private static @Nullable RangeFilter filterOf(Node node, OpenFiles heap, TableView next, @Nullable TableView last) {
+    private @Nullable RangeFilter filterOf(TableView next, @Nullable TableView last) {
         RangeFilter kept = last == null ? null : last.ranges();
         if (last != null && kept != null && haveSameData(last, next)) {
             Set<KeyedFile> known = Set.copyOf(files(last, kind -> !kind.deletes()));
             List<KeyedFile> fresh = new ArrayList<>(files(next, kind -> !kind.deletes()));
             fresh.removeAll(known);
             if (!kept.isOutgrownBy(rowsOf(fresh))) {
-                add(node, fresh, null, kept);
+                add(fresh, null, kept);
                 return kept;
             }
         }
@@ -60,7 +69,7 @@ final class CopyRanges {
         heap.countOnHeap(bytes);
         try {
             RangeFilter filter = new RangeFilter(ranges);
-            add(node, all, rows, filter);
+            add(all, rows, filter);
             return filter;
         } finally {
             heap.countOnHeap(-bytes);
@@ -72,7 +81,7 @@ final class CopyRanges {
                 && files(last, Layer.Kind.BASE::equals).equals(files(next, Layer.Kind.BASE::equals));
     }
 
-    private static void add(Node node, List<KeyedFile> files, @Nullable IndexedRows rows, RangeFilter filter) {
+    private void add(List<KeyedFile> files, @Nullable IndexedRows rows, RangeFilter filter) {
         List<Runnable> reads = files.stream()
                 .<Runnable>map(file -> () -> filter.add(Records.of(file.records(0, -1))))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -86,19 +95,16 @@ final class CopyRanges {
         }
         // A keyed file is copied whole.
         Tasks.forEach(
-                node.scheduler(),
+                scheduler,
                 reads.size(),
                 FILES_AT_ONCE,
-                read -> node.workspace()
-                        .with(
-                                "(ranges)",
-                                read < files.size()
-                                        ? 2 * files.get(read).bytes().byteSize()
-                                        : 0,
-                                () -> node.compute(() -> {
-                                    reads.get(read).run();
-                                    return true;
-                                })));
+                read -> workspace.with(
+                        "(ranges)",
+                        read < files.size() ? 2 * files.get(read).bytes().byteSize() : 0,
+                        () -> scheduler.computed(() -> {
+                            reads.get(read).run();
+                            return true;
+                        })));
     }
 
     private static List<KeyedFile> files(TableView view, Predicate<Layer.Kind> wanted) {

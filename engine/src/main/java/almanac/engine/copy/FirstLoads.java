@@ -1,6 +1,6 @@
 package almanac.engine.copy;
 
-import almanac.engine.node.Node;
+import almanac.engine.port.Scheduler;
 import almanac.engine.task.Tasks;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -24,27 +24,30 @@ final class FirstLoads {
     private static final class Pace {
         private static final long SLICE_MILLIS = 2;
 
-        private final Node node;
+        private final Scheduler scheduler;
         private long sinceMillis;
 
-        Pace(Node node) {
-            this.node = node;
-            this.sinceMillis = node.nowMillis();
+        Pace(Scheduler scheduler) {
+            this.scheduler = scheduler;
+            this.sinceMillis = scheduler.monotonicMillis();
         }
 
         void giveWayIfDue() {
-            if (node.nowMillis() - sinceMillis >= SLICE_MILLIS) {
-                node.scheduler().sleep(1);
-                sinceMillis = node.nowMillis();
+            if (scheduler.monotonicMillis() - sinceMillis >= SLICE_MILLIS) {
+                scheduler.sleep(1);
+                sinceMillis = scheduler.monotonicMillis();
             }
         }
     }
 
     /** Each copy goes to {@code afterwards}, loaded if that took only small files and none of them failed. */
     static void run(
-            Node node, Iterator<Copy> copies, Function<Copy, PropagationWorkflow> start, Consumer<Copy> afterwards) {
-        Tasks.forEach(node.scheduler(), BATCHES_AT_ONCE, BATCHES_AT_ONCE, _ -> {
-            Pace pace = new Pace(node);
+            Scheduler scheduler,
+            Iterator<Copy> copies,
+            Function<Copy, PropagationWorkflow> start,
+            Consumer<Copy> afterwards) {
+        Tasks.forEach(scheduler, BATCHES_AT_ONCE, BATCHES_AT_ONCE, _ -> {
+            Pace pace = new Pace(scheduler);
             while (copies.hasNext()) {
                 List<Copy> batch = new ArrayList<>();
                 List<CompletableFuture<Optional<PropagationWorkflow>>> reads = new ArrayList<>();
@@ -53,10 +56,10 @@ final class FirstLoads {
                     Tasks.attempt("propagate", () -> reads.add(readAhead(start.apply(batch.getLast()))));
                     pace.giveWayIfDue();
                 }
-                node.await(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)));
+                scheduler.await(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)));
                 for (CompletableFuture<Optional<PropagationWorkflow>> read : reads) {
                     pace.giveWayIfDue();
-                    node.await(read).ifPresent(workflow -> Tasks.attempt("propagate", workflow::run));
+                    scheduler.await(read).ifPresent(workflow -> Tasks.attempt("propagate", workflow::run));
                 }
                 batch.forEach(afterwards);
             }

@@ -2,7 +2,7 @@ package almanac.engine.copy;
 
 import static java.util.Objects.requireNonNull;
 
-import almanac.engine.node.Node;
+import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenFiles;
 import almanac.format.bytes.CorruptFileException;
 import almanac.format.cells.Schema;
@@ -58,12 +58,12 @@ final class HeldBase {
     }
 
     /** {@code stored} is the file of the table's base. Tasks only. */
-    static HeldBase of(Node node, OpenFiles files, Table table, byte[] stored) {
+    static HeldBase of(Scheduler scheduler, OpenFiles files, Table table, byte[] stored) {
         Base base = table.base();
         long bytes = table.baseHeapBytes();
         return bytes <= SHORT_BYTES || files.fitsOnHeap(bytes)
                 ? new HeldBase(table, bytes, () -> base)
-                : new HeldBase(table, 0, new Spilled(table.snapshot().base(), node.await(files.spill(stored))));
+                : new HeldBase(table, 0, new Spilled(table.snapshot().base(), scheduler.await(files.spill(stored))));
     }
 
     /** Throws {@link CorruptFileException} if the disk has damaged it. */

@@ -1,7 +1,7 @@
 package almanac.engine.copy;
 
+import almanac.engine.catalog.Holders;
 import almanac.engine.core.TableName;
-import almanac.engine.node.Node;
 import almanac.engine.port.MappedFiles.Route;
 import almanac.engine.storage.OpenRowSets;
 import almanac.format.bytes.Address;
@@ -19,24 +19,35 @@ import java.util.function.Predicate;
  * asks some of the other holders for each data file before the store. Each holder starts at another file, so copies
  * that are made together find most on each other, with nobody to coordinate them.
  */
-final class LateRoutes {
+public final class LateRoutes {
+    /** So many copies all fetch from the store, whose three replicas then send a pass each. */
+    public static final int FEW_COPIES = 3;
+
     /** Each that lacks the file costs a round trip, and each that has just frozen 2 s. */
     private static final int MOST_NEIGHBOURS = 8;
 
-    private LateRoutes() {}
+    private final String self;
+    private final Holders holders;
+    private final Predicate<String> isLive;
+    private final LongSupplier random;
+
+    public LateRoutes(String self, Holders holders, Predicate<String> isLive, LongSupplier random) {
+        this.self = self;
+        this.holders = holders;
+        this.isLive = isLive;
+        this.random = random;
+    }
 
     /** For this node's copy of a table. */
-    static SequencedMap<FileRef, Route> plan(Node node, TableName table, List<FileRef> files) {
-        List<String> holders = files.stream().anyMatch(LateRoutes::isData)
-                ? node.placement(table).holders()
-                : List.of();
-        return plan(files, node.id(), holders, node.members()::isLive, node.scheduler()::random);
+    SequencedMap<FileRef, Route> plan(TableName table, List<FileRef> files) {
+        List<String> nodes = files.stream().anyMatch(LateRoutes::isData) ? holders.ofFile(table) : List.of();
+        return plan(files, self, nodes, isLive, random);
     }
 
     /** In the order in which to fetch them. */
     static SequencedMap<FileRef, Route> plan(
             List<FileRef> files, String self, List<String> holders, Predicate<String> isLive, LongSupplier random) {
-        boolean many = holders.size() > Spread.FEW_COPIES;
+        boolean many = holders.size() > FEW_COPIES;
         List<String> others = holders.stream()
                 .filter(id -> !id.equals(self) && isLive.test(id))
                 .toList();
@@ -52,23 +63,23 @@ final class LateRoutes {
     }
 
     /** The live holders make an index in teams of three. In larger ones, asking around would cost more than it saves. */
-    static OpenRowSets.Partners partners(String self, List<String> holders, Predicate<String> isLive) {
-        List<String> live = holders.stream()
+    OpenRowSets.Partners partners(TableName table) {
+        List<String> live = holders.ofFile(table).stream()
                 .filter(id -> id.equals(self) || isLive.test(id))
                 .toList();
         int index = live.indexOf(self);
         if (index < 0) {
             return OpenRowSets.Partners.NONE;
         }
-        int place = index % Spread.FEW_COPIES;
+        int place = index % FEW_COPIES;
         List<String> team =
-                new ArrayList<>(live.subList(index - place, Math.min(live.size(), index - place + Spread.FEW_COPIES)));
+                new ArrayList<>(live.subList(index - place, Math.min(live.size(), index - place + FEW_COPIES)));
         Collections.rotate(team, -place);
         return new OpenRowSets.Partners(List.copyOf(team.subList(1, team.size())), place);
     }
 
     /** Edits may be waiting for any other file, and it is too new for a neighbour to have. */
-    static boolean isData(FileRef file) {
+    public static boolean isData(FileRef file) {
         return file.address() instanceof Address.Stored stored && stored.kind() == Address.Kind.BASE;
     }
 

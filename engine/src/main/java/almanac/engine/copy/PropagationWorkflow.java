@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.Versioned;
-import almanac.engine.node.Node;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.ObjectStore;
+import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
 import almanac.format.bytes.Address;
@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * a checkpoint of its own on the node's disk: after a crash, only those that are missing are fetched.
  */
 final class PropagationWorkflow {
-    /** Readers of the last changes before a replace still look rows up in the file before it. */
-    private static final long OLD_ROWS_MILLIS = 3000;
-
     /** Thousands of copies read ahead at once, so each may take only this much for its snapshot, its base and its files. */
     private static final int READ_AHEAD_BYTES = 4 << 10;
 
@@ -49,14 +46,16 @@ final class PropagationWorkflow {
         APPLY
     }
 
-    private final Node node;
+    private final CopyFiles from;
+    private final Scheduler scheduler;
     private final OpenFiles openFiles;
     private final OpenRowSets sets;
     private final Copy copy;
     private final Pointer target;
     private final long generation;
     private final long asOfMillis;
-    private final @Nullable HeldBase held;
+    private final CopyState.@Nullable Loaded held;
+    private final Map<FileRef, KeyedFile> heldFiles;
     private final Map<FileRef, CompletableFuture<KeyedFile>> fetches = new LinkedHashMap<>();
     /** The snapshot and the files that were committed with it. */
     private byte[] fresh = new byte[0];
@@ -67,56 +66,57 @@ final class PropagationWorkflow {
     private record Plan(Table table, byte @Nullable [] baseBytes) {}
 
     /** The target was the table's pointer at {@code asOfMillis} or later. */
-    PropagationWorkflow(
-            Node node, OpenFiles openFiles, OpenRowSets sets, Copy copy, Versioned<Pointer> target, long asOfMillis) {
-        this.sets = sets;
-        this.node = node;
-        this.openFiles = openFiles;
+    PropagationWorkflow(CopyFiles from, Copy copy, Versioned<Pointer> target, long asOfMillis) {
+        this.from = from;
+        this.scheduler = from.scheduler();
+        this.openFiles = from.keyed();
+        this.sets = from.sets();
         this.copy = copy;
         this.target = target.get();
         this.generation = target.generation();
         this.asOfMillis = asOfMillis;
         copy.step = Step.PLAN;
-        held = copy.base;
+        held = copy.held();
+        heldFiles = held == null ? Map.of() : held.files();
     }
 
     void run() {
-        Plan planned = plan != null ? plan : node.await(readSnapshot().thenCompose(this::plan));
+        Plan planned = plan != null ? plan : scheduler.await(readSnapshot().thenCompose(this::plan));
         Table table = planned.table();
         copy.step = Step.FETCH;
         List<Layer> layers = table.layers();
         RowSet set = table.base().file().rowSet();
+        IndexedRows heldRows = held == null ? null : held.view().rows();
         boolean bringsRows =
-                !set.isEmpty() && (copy.rows == null || !copy.rows.set().equals(set));
-        if (copy.outgrewDisk) {
+                !set.isEmpty() && (heldRows == null || !heldRows.set().equals(set));
+        if (copy.outgrewDisk()) {
             List<FileRef> lacking = layers.stream()
                     .flatMap(layer -> layer.files().files().stream())
-                    .filter(file -> !copy.files.containsKey(file))
+                    .filter(file -> !heldFiles.containsKey(file))
                     .toList();
-            node.await(openFiles.requireRoomFor(lacking, bringsRows && !sets.isOpen(set) ? set : RowSet.EMPTY));
+            scheduler.await(openFiles.requireRoomFor(lacking, bringsRows && !sets.isOpen(set) ? set : RowSet.EMPTY));
         }
         CompletableFuture<IndexedRows> opening = bringsRows
                 ? sets.acquire(
                         set,
                         table.hash(),
                         OpenRowSets.Partners.NONE,
-                        () -> LateRoutes.plan(node, copy.name, set.files()))
+                        () -> from.routes().plan(copy.name, set.files()))
                 : null;
         Map<FileRef, KeyedFile> files;
         IndexedRows rows;
         HeldBase base;
         try {
             files = fetchAndVerify(layers);
-            rows = opening != null ? node.await(opening) : set.isEmpty() ? null : copy.rows;
+            rows = opening != null ? scheduler.await(opening) : set.isEmpty() ? null : heldRows;
             base = planned.baseBytes() == null
-                    ? requireNonNull(held)
-                    : HeldBase.of(node, openFiles, table, planned.baseBytes());
+                    ? requireNonNull(held).base()
+                    : HeldBase.of(scheduler, openFiles, table, planned.baseBytes());
         } catch (RuntimeException e) {
             // Kept a while for the next try, unless other tables need the room.
             boolean full = MappedFiles.isFull(e);
-            copy.outgrewDisk |= full;
-            node.scheduler().start("release", () -> {
-                node.scheduler().sleep(full ? 0 : Copies.RETRY_MILLIS * 50);
+            scheduler.start("release", () -> {
+                scheduler.sleep(full ? 0 : Loads.RETRY_MILLIS * 50);
                 fetches.keySet().forEach(openFiles::release);
                 if (bringsRows) {
                     sets.release(set);
@@ -125,7 +125,7 @@ final class PropagationWorkflow {
             throw e;
         }
         copy.step = Step.APPLY;
-        publish(base, CopyRanges.complete(node, openFiles, apply(table, base, layers, files, rows), copy.view), files);
+        publish(base, from.ranges().complete(apply(table, base, layers, files, rows), copy.view()), files);
     }
 
     /** For an empty copy with a few bytes, all in packs, fetches them with no task, and says so: {@link #run} won't wait for the store. */
@@ -159,7 +159,7 @@ final class PropagationWorkflow {
     private CompletableFuture<Snapshot> readSnapshot() {
         FileRef stored = target.snapshot();
         int before = target.freshBytes();
-        return node.files()
+        return from.store()
                 .range(stored, -before, before + stored.length(), ObjectStore.Lane.PROMPT)
                 .thenApply(bytes -> {
                     fresh = bytes;
@@ -168,7 +168,7 @@ final class PropagationWorkflow {
     }
 
     private CompletableFuture<Plan> plan(Snapshot snapshot) {
-        Base known = held == null ? null : held.getIfSound(snapshot.base());
+        Base known = held == null ? null : held.base().getIfSound(snapshot.base());
         return known != null
                 ? CompletableFuture.completedFuture(new Plan(new Table(snapshot, known), null))
                 : readBase(snapshot.base()).thenApply(base -> new Plan(new Table(snapshot, Base.decode(base)), base));
@@ -178,7 +178,7 @@ final class PropagationWorkflow {
         byte[] bytes = fromFresh(file);
         return bytes != null
                 ? CompletableFuture.completedFuture(bytes)
-                : node.files().readOnce(file, ObjectStore.Lane.PROMPT);
+                : from.store().readOnce(file, ObjectStore.Lane.PROMPT);
     }
 
     private Map<FileRef, KeyedFile> fetchAndVerify(List<Layer> layers) {
@@ -186,7 +186,7 @@ final class PropagationWorkflow {
         List<FileRef> lacking = new ArrayList<>();
         for (Layer layer : layers) {
             for (FileRef file : layer.files().files()) {
-                KeyedFile open = copy.files.get(file);
+                KeyedFile open = heldFiles.get(file);
                 byte[] bytes = open == null ? fromFresh(file) : null;
                 if (open != null) {
                     files.put(file, open);
@@ -198,10 +198,11 @@ final class PropagationWorkflow {
             }
         }
         if (!lacking.isEmpty()) {
-            LateRoutes.plan(node, copy.name, lacking)
+            from.routes()
+                    .plan(copy.name, lacking)
                     .forEach((file, route) -> fetches.computeIfAbsent(file, _ -> openFiles.acquire(file, route)));
         }
-        fetches.forEach((file, fetch) -> files.put(file, node.await(fetch)));
+        fetches.forEach((file, fetch) -> files.put(file, scheduler.await(fetch)));
         return files;
     }
 
@@ -215,29 +216,14 @@ final class PropagationWorkflow {
     }
 
     private void publish(HeldBase base, TableView view, Map<FileRef, KeyedFile> files) {
-        Map<FileRef, KeyedFile> before = copy.files;
-        copy.view = copy.discarded ? null : view;
-        copy.files = Map.copyOf(files);
-        copy.base = base;
         RangeFilter ranges = view.ranges();
         long heapBytes = base.heapBytes + (ranges == null ? 0 : ranges.bytes());
         for (KeyedFile file : files.values()) {
             heapBytes += file.bytes().isNative() ? 0 : file.bytes().byteSize();
         }
-        openFiles.countOnHeap(heapBytes - copy.heapBytes);
-        copy.heapBytes = heapBytes;
-        for (FileRef file : before.keySet()) {
-            if (!files.containsKey(file)) {
-                openFiles.release(file);
-            }
-        }
-        if (copy.rows != null && !copy.rows.equals(view.rows())) {
-            sets.keep(copy.rows.set(), OLD_ROWS_MILLIS);
-            sets.release(copy.rows.set());
-        }
-        copy.rows = view.rows();
-        copy.generation = generation;
-        copy.outgrewDisk = false;
+        CopyState.Loaded next = new CopyState.Loaded(generation, view, base, Map.copyOf(files), heapBytes);
+        copy.publish(next);
+        from.moveOn(held, next);
         copy.currentAsOfMillis = asOfMillis;
         copy.published.raise();
     }

@@ -1,15 +1,20 @@
 package almanac.engine.copy;
 
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.cluster.Call;
+import almanac.engine.cluster.Calls;
 import almanac.engine.core.TableName;
-import almanac.engine.node.Node;
 import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore;
+import almanac.engine.port.Scheduler;
 import almanac.engine.storage.OpenFiles;
 import almanac.engine.storage.OpenRowSets;
 import almanac.format.cells.KeyHash;
 import almanac.format.keyed.FileRef;
 import almanac.format.keyed.KeyedFile;
 import almanac.format.rows.RowSet;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,12 +29,31 @@ import java.util.function.Predicate;
  * What a serving node has fetched ahead of the swaps that will bring it in. It holds the row files of at most one upload
  * for each table, since an upload may be of any size and never commit.
  */
-final class StagedFiles {
+public final class StagedFiles {
     /** An upload that has sent nothing for this long gives way to another of its table. */
     private static final long YIELD_MILLIS = 3000;
 
     /** After this long its files go even so. They are fetched again if it does go on. */
     private static final long IDLE_MILLIS = 600_000;
+
+    /** Asks a serving node to fetch a file, and to keep it until the record that guards it is gone. */
+    @JsonTypeName("stage")
+    public record Stage(TableName table, PointerStore.Condition guard, long seed, FileRef file, MappedFiles.Route route)
+            implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /** As {@link Stage}, for a whole row set and its index. The reply is false if another upload has the table's turn. */
+    @JsonTypeName("index-rows")
+    public record Index(TableName table, PointerStore.Condition guard, long seed, RowSet set) implements Call<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
 
     /** What is held until one record in the pointer service is gone. */
     private static final class Held {
@@ -53,29 +77,32 @@ final class StagedFiles {
         }
     }
 
-    private final Node node;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
     private final OpenFiles files;
     private final OpenRowSets sets;
+    private final LateRoutes routes;
     private final Map<String, Held> byGuard = new LinkedHashMap<>();
 
-    StagedFiles(Node node, OpenFiles files, OpenRowSets sets) {
-        this.node = node;
-        this.files = files;
-        this.sets = sets;
+    StagedFiles(Catalog catalog, CopyFiles from) {
+        this.scheduler = from.scheduler();
+        this.catalog = catalog;
+        this.files = from.keyed();
+        this.sets = from.sets();
+        this.routes = from.routes();
     }
 
-    void start() {
-        node.calls().answer(Staging.Stage.class, this::stage);
-        node.calls().answer(Staging.Index.class, this::index);
+    void start(Calls calls) {
+        calls.answer(Stage.class, this::stage);
+        calls.answer(Index.class, this::index);
     }
 
     /** Lets go of what has been committed or given up, unless that table's copy may be about to use it. */
     void tidy(BiPredicate<TableName, Long> isBehindRevision) {
         for (Held held : byGuard.values()) {
-            if (held.endedBy == 0
-                    && node.catalog().revision() >= held.guard.generation()
-                    && !node.catalog().has(held.guard.key())) {
-                held.endedBy = node.pointer(held.table).generation() + 1;
+            if (held.endedBy == 0 && catalog.revision() >= held.guard.generation() && !catalog.has(held.guard.key())) {
+                held.endedBy =
+                        catalog.read(Pointer.FAMILY, held.table.toString()).generation() + 1;
             }
         }
         drop(held -> (held.endedBy > 0 && !isBehindRevision.test(held.table, held.endedBy - 1))
@@ -86,7 +113,7 @@ final class StagedFiles {
         drop(held -> held.table.equals(table));
     }
 
-    private boolean stage(Staging.Stage stage) {
+    private boolean stage(Stage stage) {
         FileRef file = stage.file();
         if (file.isRowFile() && !takesTurn(stage.table(), stage.guard(), YIELD_MILLIS)) {
             return false;
@@ -110,7 +137,7 @@ final class StagedFiles {
     }
 
     /** The upload that is ready to commit goes before one that is still arriving. */
-    private boolean index(Staging.Index index) {
+    private boolean index(Index index) {
         if (!sets.isOpen(index.set()) && !takesTurn(index.table(), index.guard(), 0)) {
             return false;
         }
@@ -124,9 +151,8 @@ final class StagedFiles {
                 sets.acquire(
                         index.set(),
                         new KeyHash(index.seed()),
-                        LateRoutes.partners(
-                                node.id(), node.placement(index.table()).holders(), node.members()::isLive),
-                        () -> LateRoutes.plan(node, index.table(), index.set().files())));
+                        routes.partners(index.table()),
+                        () -> routes.plan(index.table(), index.set().files())));
         dropRowFiles(held);
         return true;
     }
@@ -135,7 +161,7 @@ final class StagedFiles {
         Predicate<Held> isRival = held -> held.table.equals(table)
                 && !held.guard.key().equals(guard.key())
                 && !(held.rowFiles.isEmpty() && held.sets.isEmpty())
-                && node.catalog().has(held.guard.key());
+                && catalog.has(held.guard.key());
         drop(isRival.and(held -> held.sets.isEmpty()
                 ? quietMillis == 0 || isQuietFor(held, quietMillis)
                 : isQuietFor(held, YIELD_MILLIS)));
@@ -149,7 +175,7 @@ final class StagedFiles {
     private boolean await(Held held, CompletableFuture<?> opening) {
         held.callsInHand++;
         try {
-            node.await(opening);
+            scheduler.await(opening);
             return true;
         } catch (RuntimeException e) {
             if (MappedFiles.isFull(e)) {
@@ -159,12 +185,12 @@ final class StagedFiles {
             throw e;
         } finally {
             held.callsInHand--;
-            held.activeMillis = node.nowMillis();
+            held.activeMillis = scheduler.monotonicMillis();
         }
     }
 
     private boolean isQuietFor(Held held, long millis) {
-        return held.callsInHand == 0 && node.nowMillis() - held.activeMillis >= millis;
+        return held.callsInHand == 0 && scheduler.monotonicMillis() - held.activeMillis >= millis;
     }
 
     private void drop(Predicate<Held> isOver) {

@@ -1,7 +1,7 @@
 package almanac.engine.copy;
 
 import almanac.engine.cluster.Call;
-import almanac.engine.node.Node;
+import almanac.engine.port.Scheduler;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,20 +22,20 @@ public final class Traffic {
     /** By table, since the last time that anyone asked. */
     public record Report(Map<String, Long> keysPerSecond) {}
 
-    private final Node node;
+    private final Scheduler scheduler;
     private final Collection<Copy> copies;
     private long sinceMillis;
 
-    Traffic(Node node, Collection<Copy> copies) {
-        this.node = node;
+    Traffic(Scheduler scheduler, Collection<Copy> copies) {
+        this.scheduler = scheduler;
         this.copies = copies;
-        this.sinceMillis = node.nowMillis();
+        this.sinceMillis = scheduler.monotonicMillis();
     }
 
     Report answer(Ask ask) {
-        long millis = Math.max(1000, node.nowMillis() - sinceMillis);
-        sinceMillis = node.nowMillis();
-        return node.compute(() -> {
+        long millis = Math.max(1000, scheduler.monotonicMillis() - sinceMillis);
+        sinceMillis = scheduler.monotonicMillis();
+        return scheduler.computed(() -> {
             Map<String, Long> busy = new HashMap<>();
             for (Copy copy : copies) {
                 long rate = copy.keysLookedUp * 1000L / millis;

@@ -75,7 +75,7 @@ public final class Lookups {
             return null;
         }
         boolean stale = requireNonNull(copies).isStale(copy);
-        TableView view = copy.view;
+        TableView view = copy.view();
         if (view == null || view.version() < minVersion || view.version() < copy.relayedVersion) {
             return null;
         }
@@ -110,7 +110,7 @@ public final class Lookups {
     /** Whether this node's copy has that version in memory, so that a lookup which missed the fast path is a heavy one. Any thread. */
     public boolean isHere(TableName table, long minVersion) {
         Copy copy = copies == null ? null : copies.get(table);
-        TableView view = copy == null ? null : copy.view;
+        TableView view = copy == null ? null : copy.view();
         return view != null
                 && view.version() >= minVersion
                 && !requireNonNull(own).isCold(requireNonNull(copy));
@@ -202,7 +202,7 @@ public final class Lookups {
                     && pointer != null
                     && pointer.freshBytes() > 0
                     && (copy == null || node.nowMillis() - copy.behindSinceMillis < OtherCopies.HEAD_START_MILLIS);
-            TableView view = copy == null ? null : copy.view;
+            TableView view = copy == null ? null : copy.view();
             boolean first = view == null ? loadsSoon : view.version() >= requireNonNull(copy).relayedVersion;
             holders.add(first ? 0 : holders.size(), node.id());
         }

@@ -192,7 +192,7 @@ final class OwnCopies {
     }
 
     private TableView viewAt(Copy copy, long minVersion) {
-        TableView view = copy.view;
+        TableView view = copy.view();
         if (view == null) {
             throw copy.isDamaged(minVersion) ? noCopy(copy.name).with(DAMAGED, true) : noCopy(copy.name);
         }

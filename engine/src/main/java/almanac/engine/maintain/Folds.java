@@ -2,9 +2,9 @@ package almanac.engine.maintain;
 
 import almanac.engine.build.FileBuilder;
 import almanac.engine.build.RowFileWriter;
+import almanac.engine.build.Staging;
 import almanac.engine.build.Workshop;
 import almanac.engine.catalog.Claims;
-import almanac.engine.copy.Staging;
 import almanac.engine.core.ErrorCode;
 import almanac.engine.core.Settings;
 import almanac.engine.core.TableName;

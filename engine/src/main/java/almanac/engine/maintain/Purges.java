@@ -1,11 +1,11 @@
 package almanac.engine.maintain;
 
 import almanac.engine.build.Compactor;
+import almanac.engine.build.Staging;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Erasure;
 import almanac.engine.catalog.Horizon;
 import almanac.engine.commit.PurgeOperations;
-import almanac.engine.copy.Staging;
 import almanac.engine.core.AlmanacException;
 import almanac.engine.core.Caller;
 import almanac.engine.core.ErrorCode;

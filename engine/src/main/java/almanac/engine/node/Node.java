@@ -4,6 +4,7 @@ import almanac.engine.admit.Workspace;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Claims;
 import almanac.engine.catalog.Directory;
+import almanac.engine.catalog.Holders;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Pointer;
 import almanac.engine.catalog.SteadyClock;
@@ -43,6 +44,7 @@ public record Node(
         Members members,
         Catalog catalog,
         Directory directory,
+        Holders holders,
         SteadyClock clock,
         Claims claims,
         StoredFiles files,
@@ -71,6 +73,7 @@ public record Node(
         LayerReader layers = new LayerReader(scheduler, files);
         Directory directory = new Directory(scheduler, catalog, members, calls, settings.cacheBytes() / 4);
         directory.start();
+        Holders holders = new Holders(catalog, members);
         return new Node(
                 id,
                 settings,
@@ -81,11 +84,12 @@ public record Node(
                 members,
                 catalog,
                 directory,
+                holders,
                 new SteadyClock(scheduler, catalog),
                 new Claims(id, scheduler, catalog, calls),
                 files,
                 layers,
-                new FileRows(id, scheduler, calls, members, catalog, layers),
+                new FileRows(id, scheduler, calls, members, holders, layers),
                 new Snapshots(scheduler, files, settings),
                 new Workspace(
                         scheduler, 2 * settings.cacheBytes(), settings.sizes().smallStepBytes()));
@@ -117,7 +121,7 @@ public record Node(
 
     /** Waits for heavy work that runs on other threads. */
     public <T> T compute(Supplier<T> work) {
-        return scheduler.await(scheduler.compute(work));
+        return scheduler.computed(work);
     }
 
     /** The table's pointer in the mirror. On a node that only serves, it is absent unless the node holds the table. */

@@ -52,6 +52,11 @@ public interface Scheduler {
         };
     }
 
+    /** Waits for heavy work that runs on other threads. Tasks only. */
+    default <T> T computed(Supplier<T> work) {
+        return await(compute(work));
+    }
+
     default void sleep(long millis) {
         await(timer(millis));
     }

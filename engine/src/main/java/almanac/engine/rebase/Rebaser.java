@@ -255,9 +255,7 @@ public final class Rebaser {
             if (partitionBits > 0
                     || (objects != null
                             && bytes > (long) FEW_SLICES * node.sizes().sliceBytes())) {
-                List<String> live = node.placement(name).holders().stream()
-                        .filter(node.members()::isLive)
-                        .toList();
+                List<String> live = node.holders().liveOfFile(name);
                 // One more than a holder works on, so that it doesn't idle while a reply travels.
                 Collections.nCopies(RebaseHost.AT_ONCE + 1, live).forEach(hosts::addAll);
             }

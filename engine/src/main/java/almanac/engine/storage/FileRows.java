@@ -1,9 +1,6 @@
 package almanac.engine.storage;
 
-import static java.util.Objects.requireNonNullElse;
-
-import almanac.engine.catalog.Catalog;
-import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Holders;
 import almanac.engine.cluster.Call;
 import almanac.engine.cluster.Calls;
 import almanac.engine.cluster.Members;
@@ -64,7 +61,7 @@ public final class FileRows {
     private final Scheduler scheduler;
     private final Calls calls;
     private final Members members;
-    private final Catalog catalog;
+    private final Holders holders;
     private final LayerReader layers;
     /** The tables whose rows no holder gave when last asked, and no builder has given since. */
     private final Set<TableName> unopened = new HashSet<>();
@@ -72,12 +69,12 @@ public final class FileRows {
     private int turn;
 
     public FileRows(
-            String self, Scheduler scheduler, Calls calls, Members members, Catalog catalog, LayerReader layers) {
+            String self, Scheduler scheduler, Calls calls, Members members, Holders holders, LayerReader layers) {
         this.self = self;
         this.scheduler = scheduler;
         this.calls = calls;
         this.members = members;
-        this.catalog = catalog;
+        this.holders = holders;
         this.layers = layers;
     }
 
@@ -132,7 +129,7 @@ public final class FileRows {
             }
             return rows.spans().length < open.length ? open[rows.spans().length] : values.length;
         };
-        return lane == Lane.PROMPT ? fill.get() : scheduler.await(scheduler.compute(fill));
+        return lane == Lane.PROMPT ? fill.get() : scheduler.computed(fill);
     }
 
     /** Looks in the row files alone, for as many of the first keys as have a few megabytes of rows. */
@@ -142,7 +139,7 @@ public final class FileRows {
 
     /** Whether a read of the table's row files, if it has any, may have to wait until a builder has opened them. */
     public boolean mayBeUnopened(TableName table) {
-        return unopened.contains(table) || holdersOf(table).stream().noneMatch(members::isLive);
+        return unopened.contains(table) || holders.liveOfFile(table).isEmpty();
     }
 
     /** Returns once some node answers from the row files, and throws if none does within a few seconds. */
@@ -203,16 +200,10 @@ public final class FileRows {
         return reply;
     }
 
-    private List<String> holdersOf(TableName table) {
-        return requireNonNullElse(catalog.get(Placement.FAMILY, table.toString()), Placement.DEFAULT)
-                .holders();
-    }
-
     /** The live holders, starting with another each time. */
     private List<String> hostsOf(TableName table) {
-        List<String> holders = new ArrayList<>(holdersOf(table));
-        holders.removeIf(holder -> !members.isLive(holder));
-        Collections.rotate(holders, turn++);
-        return holders;
+        List<String> hosts = new ArrayList<>(holders.liveOfFile(table));
+        Collections.rotate(hosts, turn++);
+        return hosts;
     }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class CopyRangesTest {
     private static final int SHARE_BYTES = 1 << 20;
 
-    /** So few ranges are read at once, without the node. */
+    /** So few ranges are read at once, without a scheduler or a workspace. */
     @Test
     void tableWhoseFilterFindsNoRoomAnswersWithoutOne() {
         Schema schema = new KeyChoice(List.of("net"), KeyKind.Match.CIDR).schemaOf(List.of("net", "owner"), null);
@@ -34,10 +34,11 @@ class CopyRangesTest {
         OpenFiles heap = new OpenFiles(null, null, null, 0, SHARE_BYTES);
 
         heap.countOnHeap(SHARE_BYTES);
-        assertThat(CopyRanges.complete(null, heap, view, null).ranges()).isNotNull();
+        assertThat(new CopyRanges(null, null, heap).complete(view, null).ranges())
+                .isNotNull();
 
         heap.countOnHeap(SHARE_BYTES);
-        TableView without = CopyRanges.complete(null, heap, view, null);
+        TableView without = new CopyRanges(null, null, heap).complete(view, null);
         assertThat(without.ranges()).isNull();
         assertThat(without.find(Keys.of(List.of("10.1.2.3")), SHARE_BYTES).found(0))
                 .isTrue();

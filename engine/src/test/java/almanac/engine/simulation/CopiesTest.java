@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import almanac.engine.catalog.Catalog;
 import almanac.engine.catalog.Placement;
 import almanac.engine.catalog.Transaction;
-import almanac.engine.copy.Staging;
+import almanac.engine.copy.StagedFiles;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Encoding;
 import almanac.engine.core.ErrorCode;
@@ -231,7 +231,8 @@ class CopiesTest {
     void callToStageAFileThatIsGoneIsNoInternalError() {
         Scene.large(scene -> {
             FileRef gone = new FileRef(new Address.Stored(Address.Kind.BASE, 1, 1), 1000, 0, 1, 0);
-            Staging.Stage late = new Staging.Stage(TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, null);
+            StagedFiles.Stage late =
+                    new StagedFiles.Stage(TABLE, new PointerStore.Condition("upload/1", 1), 0, gone, null);
             assertRefused(
                     ErrorCode.UNAVAILABLE,
                     () -> scene.call(engine -> engine.node().members().call("serve-1", late, 1000)));

@@ -4,7 +4,7 @@ import static almanac.engine.simulation.Scene.TABLE;
 import static almanac.engine.simulation.Scene.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import almanac.engine.copy.CopiedFile;
+import almanac.engine.copy.FileReads;
 import almanac.engine.core.Caller;
 import almanac.engine.core.Role;
 import almanac.engine.protocol.Edit;
@@ -130,7 +130,7 @@ class MergesAfterPurgesTest {
         purge(scene, "first");
         scene.replace("mode=merge", "id,a", "merged,1");
         List<Machine> servers = scene.cluster.with(Role.SERVE);
-        servers.forEach(server -> server.engine.node().calls().answer(CopiedFile.Find.class, _ -> erased));
+        servers.forEach(server -> server.engine.node().calls().answer(FileReads.Find.class, _ -> erased));
         scene.replace(DELETING, "id,a,gone", "k0,,true");
         servers.forEach(Machine::crash);
         servers.forEach(Machine::start);

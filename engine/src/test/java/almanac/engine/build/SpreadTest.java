@@ -1,4 +1,4 @@
-package almanac.engine.copy;
+package almanac.engine.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,15 +1,14 @@
-package almanac.engine.copy;
+package almanac.engine.build;
 
-import almanac.engine.cluster.Call;
+import almanac.engine.copy.StagedFiles.Index;
+import almanac.engine.copy.StagedFiles.Stage;
 import almanac.engine.core.TableName;
 import almanac.engine.node.Node;
-import almanac.engine.port.MappedFiles;
 import almanac.engine.port.PointerStore;
 import almanac.engine.task.Signal;
 import almanac.format.bytes.Address;
 import almanac.format.keyed.FileRef;
 import almanac.format.rows.RowSet;
-import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,25 +28,6 @@ public final class Staging {
     private static final long BRIEF_MILLIS = 300;
     /** The deadline allows for a copy that fetches at least this fast. */
     private static final long BYTES_PER_MILLI = 20_000;
-
-    /** Asks a serving node to fetch a file, and to keep it until the record that guards it is gone. */
-    @JsonTypeName("stage")
-    public record Stage(TableName table, PointerStore.Condition guard, long seed, FileRef file, MappedFiles.Route route)
-            implements Call<Boolean> {
-        @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
-        }
-    }
-
-    /** As {@link Stage}, for a whole row set and its index. The reply is false if another upload has the table's turn. */
-    @JsonTypeName("index-rows")
-    public record Index(TableName table, PointerStore.Condition guard, long seed, RowSet set) implements Call<Boolean> {
-        @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
-        }
-    }
 
     private final Node node;
     private final TableName table;
@@ -88,7 +68,7 @@ public final class Staging {
             await();
         }
         indexDeadline = node.nowMillis() + DEADLINE_MILLIS + set.bytes() / BYTES_PER_MILLI;
-        for (String holder : node.placement(table).holders()) {
+        for (String holder : node.holders().ofFile(table)) {
             indexing.put(
                     holder,
                     node.calls()
@@ -104,7 +84,7 @@ public final class Staging {
         for (FileRef file : files) {
             if (file.address() instanceof Address.Stored && sent.add(file)) {
                 bytes += file.length();
-                spread.add(file, node.placement(table).holders());
+                spread.add(file, node.holders().ofFile(table));
             }
         }
         dispatch();

@@ -1,5 +1,6 @@
-package almanac.engine.copy;
+package almanac.engine.build;
 
+import almanac.engine.copy.LateRoutes;
 import almanac.engine.port.MappedFiles;
 import almanac.format.keyed.FileRef;
 import java.util.ArrayList;
@@ -18,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * so that no link carries much more than one pass of the table.
  */
 final class Spread {
-    /** So many copies all fetch from the store, whose three replicas then send a pass each. */
-    static final int FEW_COPIES = 3;
 
     /** The files that one node receives at once. Each more lengthens the queue ahead of its lookups. */
     private static final int RECEIVED_AT_ONCE = 2;
@@ -76,7 +75,7 @@ final class Spread {
     }
 
     void add(FileRef file, List<String> wantedBy) {
-        Piece piece = new Piece(file, wantedBy.size() > FEW_COPIES);
+        Piece piece = new Piece(file, wantedBy.size() > LateRoutes.FEW_COPIES);
         for (String id : wantedBy) {
             // A holder that joins halfway wants the earlier files too.
             if (!holders.containsKey(id)) {

@@ -1,0 +1,76 @@
+package almanac.engine.copy;
+
+import almanac.engine.port.MappedFiles;
+import almanac.engine.port.Scheduler;
+import almanac.engine.storage.OpenFiles;
+import almanac.engine.storage.OpenRowSets;
+import almanac.engine.storage.StoredFiles;
+import almanac.format.bytes.Address;
+import almanac.format.keyed.FileRef;
+import almanac.format.rows.IndexedRows;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where a node's copies get their files from, and how they let go of them. Tasks only. */
+public record CopyFiles(
+        Scheduler scheduler,
+        StoredFiles store,
+        OpenFiles keyed,
+        OpenRowSets sets,
+        LateRoutes routes,
+        CopyRanges ranges) {
+    /** Readers of the last changes before a replace still look rows up in the file before it. */
+    private static final long OLD_ROWS_MILLIS = 3000;
+
+    /** Keeps a snapshot's files open during a long read, though its copy may move on. */
+    <T> T keeping(CopyState.Loaded loaded, Supplier<T> read) {
+        List<FileRef> stored = loaded.files().keySet().stream()
+                .filter(file -> file.address() instanceof Address.Stored)
+                .toList();
+        stored.forEach(file -> keyed.acquire(file, MappedFiles.Route.STORE));
+        IndexedRows own = loaded.view().rows();
+        IndexedRows rows = own == null ? null : sets.acquireIfOpen(own.set().id());
+        try {
+            return read.get();
+        } finally {
+            stored.forEach(keyed::release);
+            if (rows != null) {
+                sets.release(rows.set());
+            }
+        }
+    }
+
+    /** Lets go of what a copy had before, and doesn't need for the snapshot that it has now. */
+    void moveOn(CopyState.@Nullable Loaded before, CopyState.Loaded now) {
+        keyed.countOnHeap(now.heapBytes() - (before == null ? 0 : before.heapBytes()));
+        if (before == null) {
+            return;
+        }
+        for (FileRef file : before.files().keySet()) {
+            if (!now.files().containsKey(file)) {
+                keyed.release(file);
+            }
+        }
+        IndexedRows rows = before.view().rows();
+        if (rows != null && !rows.equals(now.view().rows())) {
+            sets.keep(rows.set(), OLD_ROWS_MILLIS);
+            sets.release(rows.set());
+        }
+    }
+
+    void unload(Copy copy) {
+        CopyState.Loaded held = copy.held();
+        copy.empty();
+        if (held != null) {
+            held.files().keySet().forEach(keyed::release);
+            keyed.countOnHeap(-held.heapBytes());
+            IndexedRows rows = held.view().rows();
+            if (rows != null) {
+                sets.forget(rows.set());
+                sets.release(rows.set());
+            }
+        }
+        copy.published.raise();
+    }
+}

@@ -1,0 +1,37 @@
+package almanac.engine.copy;
+
+import almanac.format.keyed.FileRef;
+import almanac.format.keyed.KeyedFile;
+import almanac.format.rows.IndexedRows;
+import almanac.format.rows.RowSet;
+import almanac.format.view.TableView;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a copy holds, and whether it may answer from that. */
+sealed interface CopyState {
+    CopyState EMPTY = new Empty();
+
+    /** It holds nothing. */
+    record Empty() implements CopyState {}
+
+    /**
+     * It answers from one snapshot, and has acquired that one's keyed files and its view's rows.
+     *
+     * @param generation of the pointer that names the snapshot
+     * @param heapBytes what its base and its files take of the node's share of the heap
+     */
+    record Loaded(long generation, TableView view, HeldBase base, Map<FileRef, KeyedFile> files, long heapBytes)
+            implements CopyState {
+        boolean hasAnyOf(Set<FileRef> keyed, RowSet rows) {
+            IndexedRows own = view.rows();
+            return !Collections.disjoint(keyed, files.keySet())
+                    || (own != null && own.set().id() == rows.id());
+        }
+    }
+
+    /** Nothing that it holds or is loading may be shown. Its workflow has yet to let go of {@code held}. */
+    record Withdrawn(@Nullable Loaded held) implements CopyState {}
+}

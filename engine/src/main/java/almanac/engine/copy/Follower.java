@@ -1,0 +1,184 @@
+package almanac.engine.copy;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.catalog.Holders;
+import almanac.engine.catalog.Placement;
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.core.TableName;
+import almanac.engine.port.Scheduler;
+import almanac.engine.task.Tasks;
+import almanac.engine.tenant.Tenant;
+import almanac.format.view.TableView;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a serving node's copies level with its mirror. It loads nothing before the mirror has passed a barrier, and the
+ * mirror only moves forward; so no copy moves backward, whatever disk the node came back with. Tasks only.
+ */
+final class Follower {
+    /** How far it is with the copies that the node had at its start. */
+    private enum Phase {
+        BEFORE_BARRIER,
+        LISTING,
+        LISTED
+    }
+
+    private final String self;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Holders holders;
+    private final HeldCopies copies;
+    private final Freshness freshness;
+    private final Loads loads;
+    /** Tables that are placed here but don't exist, as after a drop. No other needs a new copy when its pointer moves. */
+    private final Set<TableName> vacant = new HashSet<>();
+
+    private final Set<Copy> behind = new LinkedHashSet<>();
+    private Phase phase = Phase.BEFORE_BARRIER;
+
+    Follower(
+            String self,
+            Scheduler scheduler,
+            Catalog catalog,
+            Holders holders,
+            HeldCopies copies,
+            Freshness freshness,
+            Loads loads) {
+        this.self = self;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.holders = holders;
+        this.copies = copies;
+        this.freshness = freshness;
+        this.loads = loads;
+    }
+
+    void start() {
+        catalog.onChange(this::changed);
+        catalog.followClosely();
+        Tasks.repeat(scheduler, "freshness", Freshness.BARRIER_MILLIS, this::passBarrier);
+    }
+
+    boolean isFollowing() {
+        return phase != Phase.BEFORE_BARRIER;
+    }
+
+    /** Whether every copy that the node had at its start is loaded or behind. */
+    boolean hasListed() {
+        return phase == Phase.LISTED;
+    }
+
+    /** The copies that are behind their pointers, the longest so first. */
+    Collection<Copy> behind() {
+        return Collections.unmodifiableCollection(behind);
+    }
+
+    /** Stops the copy answering, and loads it from nothing. */
+    void reload(Copy copy) {
+        copy.withdraw();
+        follow(copy.name, true);
+    }
+
+    private void passBarrier() {
+        freshness.passBarrier();
+        if (phase == Phase.BEFORE_BARRIER) {
+            phase = Phase.LISTING;
+            scheduler.start("first loads", this::loadAll);
+        }
+    }
+
+    /** The listing is lazy, so that reading the mirror and reading the store overlap. */
+    private void loadAll() {
+        Iterator<Copy> all = holders.tablesOf(self)
+                .filter(name -> copies.get(name) == null)
+                .map(name -> fallBehind(name, true))
+                .filter(Objects::nonNull)
+                .iterator();
+        FirstLoads.run(scheduler, all, loads::begin, this::carryOn);
+        phase = Phase.LISTED;
+    }
+
+    private void changed(String key) {
+        boolean placed = key.startsWith(Placement.FAMILY.prefix());
+        if (isFollowing() && (placed || key.startsWith(Pointer.FAMILY.prefix()))) {
+            follow(TableName.parse(key.substring(key.indexOf('/') + 1)), placed);
+        }
+    }
+
+    /** Every commit comes through here, so it reads the mirror as little as it can. */
+    private void follow(TableName name, boolean placementChanged) {
+        Copy copy = copies.get(name);
+        if (copy == null && !placementChanged && hasListed() && !vacant.contains(name)) {
+            return;
+        }
+        boolean holds = (!placementChanged && copy != null && copy.wanted != null)
+                || holders.all(name).contains(self);
+        Copy lagging = fallBehind(name, holds);
+        if (lagging != null) {
+            carryOn(lagging);
+        }
+    }
+
+    /** Notes what the copy should be at, and returns it unless somebody is already taking it there. */
+    private @Nullable Copy fallBehind(TableName name, boolean holds) {
+        Versioned<Pointer> wanted = holds ? existing(name) : null;
+        if (holds && wanted == null) {
+            vacant.add(name);
+        } else {
+            vacant.remove(name);
+        }
+        Copy copy = wanted == null ? copies.get(name) : copies.getOrMake(name);
+        if (copy == null) {
+            return null;
+        }
+        if (wanted == null || isOfFormerTenant(copy)) {
+            TableView last = copy.view();
+            copies.noteAnswered(name, last == null ? 0 : last.version());
+            copy.withdraw();
+        }
+        copy.wanted = wanted;
+        if (!behind.add(copy)) {
+            return null;
+        }
+        copy.behindSinceMillis = scheduler.monotonicMillis();
+        copy.currentAsOfMillis = Math.min(copy.currentAsOfMillis, freshness.mirrorAsOfMillis());
+        return copy;
+    }
+
+    /** A mirror that lags may jump over a tenant's deletion, straight to the tables of the next one with that name. */
+    private boolean isOfFormerTenant(Copy copy) {
+        return copy.wanted != null && copy.wanted.generation() < Tenant.generation(catalog, copy.name.tenant());
+    }
+
+    private @Nullable Versioned<Pointer> existing(TableName name) {
+        Versioned<Pointer> pointer = catalog.read(Pointer.FAMILY, name.toString());
+        return pointer.value() != null && pointer.get().exists() ? pointer : null;
+    }
+
+    private void carryOn(Copy copy) {
+        if (copy.state() instanceof CopyState.Loaded loaded
+                && copy.wanted != null
+                && copy.wanted.generation() == loaded.generation()) {
+            // Nothing is left that waits.
+            catchUp(copy);
+        } else {
+            scheduler.start("propagate", () -> catchUp(copy));
+        }
+    }
+
+    private void catchUp(Copy copy) {
+        loads.catchUp(copy);
+        if (copy.wanted == null) {
+            copies.remove(copy);
+        }
+        behind.remove(copy);
+    }
+}

@@ -1,0 +1,35 @@
+package almanac.engine.copy;
+
+import almanac.engine.catalog.Catalog;
+import almanac.engine.port.Scheduler;
+
+/** Says whether a copy has all that was committed before a recent barrier. Any thread, but for {@link #passBarrier}. */
+final class Freshness {
+    static final long STALE_MILLIS = 5000;
+    static final long BARRIER_MILLIS = 500;
+
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private volatile long mirrorAsOfMillis = Long.MIN_VALUE / 2;
+
+    Freshness(Scheduler scheduler, Catalog catalog) {
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+    }
+
+    void passBarrier() {
+        long askedAt = scheduler.monotonicMillis();
+        catalog.sync();
+        mirrorAsOfMillis = askedAt;
+    }
+
+    /** When the last barrier that the mirror has passed was asked for. */
+    long mirrorAsOfMillis() {
+        return mirrorAsOfMillis;
+    }
+
+    boolean isStale(Copy copy) {
+        long mirror = mirrorAsOfMillis;
+        return scheduler.monotonicMillis() - Math.min(mirror, copy.currentAsOfMillis) > STALE_MILLIS;
+    }
+}

@@ -1,0 +1,82 @@
+package almanac.engine.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import almanac.engine.catalog.Pointer;
+import almanac.engine.catalog.Versioned;
+import almanac.engine.port.Scheduler;
+import almanac.engine.storage.Damage;
+import almanac.engine.task.Permits;
+
+/** Runs a copy's {@link PropagationWorkflow} again and again, until the copy is where it should be. Tasks only. */
+final class Loads {
+    static final long RETRY_MILLIS = 200;
+
+    private static final int MIN_AT_ONCE = 16;
+    private static final int MAX_AT_ONCE = 256;
+
+    /** About what the load of a small table with the longest header takes of the heap. */
+    private static final int LOAD_BYTES = 2 << 20;
+
+    private static final String TROUBLE = "load a copy";
+
+    private final Scheduler scheduler;
+    private final CopyFiles files;
+    private final Freshness freshness;
+    private final Damage damage;
+    private final Permits firstLoads;
+
+    Loads(CopyFiles files, Freshness freshness, Damage damage, long cacheBytes) {
+        this.scheduler = files.scheduler();
+        this.files = files;
+        this.freshness = freshness;
+        this.damage = damage;
+        this.firstLoads = new Permits(scheduler, Math.clamp(cacheBytes / LOAD_BYTES, MIN_AT_ONCE, MAX_AT_ONCE));
+    }
+
+    /** Returns once the copy is at the pointer that it wants, or wants none and holds nothing. */
+    void catchUp(Copy copy) {
+        for (Versioned<Pointer> target = copy.wanted; target != null; target = copy.wanted) {
+            if (copy.state() instanceof CopyState.Withdrawn) {
+                files.unload(copy);
+            }
+            if (target.generation() == copy.generation()) {
+                copy.currentAsOfMillis = Copy.CURRENT;
+                copy.step = null;
+                return;
+            }
+            boolean done = copy.view() == null ? firstLoads.with(() -> attempt(copy)) : attempt(copy);
+            if (!done) {
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+        scheduler.troubles().ended(TROUBLE, copy.name);
+        files.unload(copy);
+    }
+
+    PropagationWorkflow begin(Copy copy) {
+        return new PropagationWorkflow(files, copy, requireNonNull(copy.wanted), freshness.mirrorAsOfMillis());
+    }
+
+    private boolean attempt(Copy copy) {
+        return copy.wanted == null
+                || scheduler.troubles().attempt(TROUBLE, copy.name, () -> {
+                    try {
+                        begin(copy).run();
+                    } catch (RuntimeException e) {
+                        noteFailure(copy, e);
+                        throw e;
+                    }
+                });
+    }
+
+    private void noteFailure(Copy copy, RuntimeException failure) {
+        Setback setback = Setback.after(copy.setback, failure, scheduler.monotonicMillis());
+        copy.setback = setback;
+        // A failed load doesn't tell: the mirror may be behind the cleaner, or this node's own disk at fault.
+        if (Damage.isLoss(failure) && copy.view() == null && !copy.isDamaged(0)) {
+            Damage.Loss loss = damage.survey(copy.name);
+            copy.setback = setback.damagedAt(loss == null ? 0 : loss.pointer().generation());
+        }
+    }
+}
