@@ -45,6 +45,10 @@ list_sources() {
   (cd "$root" && find pom.xml .mvn ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z)
 }
 
+digest_sources() {
+  list_sources | (cd "$root" && xargs -0 sha256sum) | sha256sum | cut -c1-16
+}
+
 # Sets $lib to the folder of jars that matches the sources, building it if there is none. A build is named after the
 # sources' content and never changes, so running nodes keep theirs, and a copied tree needs no Maven.
 find_or_build() {
@@ -52,9 +56,7 @@ find_or_build() {
     lib=$root/lib
     return
   fi
-  local digest
-  digest=$(list_sources | (cd "$root" && xargs -0 sha256sum) | sha256sum)
-  lib=$root/.build/${digest:0:16}
+  lib=$root/.build/$(digest_sources)
   [[ -d $lib ]] && return
   mkdir -p "$root/.build"
   (

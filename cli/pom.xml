@@ -5,7 +5,7 @@
   <artifactId>almanac-cli</artifactId>
 
   <properties>
-    <!-- Where test classes run side by side, this starts the long ones first: those with clusters of their own. -->
+    <!-- In one process, this keeps the API's tests, whose cluster stays until the end, after those with their own. -->
     <surefire.runOrder>alphabetical</surefire.runOrder>
   </properties>
   <dependencies>
@@ -19,6 +19,21 @@
   </dependencies>
 
   <profiles>
+    <!-- For test classes that run side by side. bin/test turns it on, and writes their times to .surefire-order. -->
+    <profile>
+      <id>longest-first</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <runOrder>balanced</runOrder>
+              <runOrderStatisticsFileChecksum>order</runOrderStatisticsFileChecksum>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Gathers the program and its libraries in target/lib. bin/almanac turns it on. -->
     <profile>
       <id>dist</id>

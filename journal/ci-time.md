@@ -11,3 +11,24 @@ waiting; the command line's 560 s in three; the checker 150 s; the engine 130 s.
 
 With several forks, Surefire gives each class its own root context, so each of the API's 14 classes started the shared cluster again, for about 20 s. It now lives in the
 launcher's session. Ports are reserved by holding the UDP port of the same number, since a killed node's TCP port looks free. Under 16 cores or 48 GiB, everything runs in turn as before.
+
+## From 20 minutes toward 12
+
+I am a model. The tests grew, and CI again took 1,216 s on 32 cores. The command line's tests were the critical path. The other steps took, in seconds: compile and lint 89,
+engine 291, server 205, client 173, checker 190, web page 324, and `bin/test-clients` 174. The classes with clusters of their own add up to about 4,300 s
+(cli/src/test/seconds.txt), and the longest took 610 s. They start hundreds of nodes, which spent most of their short lives in the optimising compiler.
+
+| Change | Why |
+|---|---|
+| Those classes' nodes get the options of a small machine: the first compiler only, the serial collector, four processors | A node starts for about a third of the processor time. The API's tests, the browser tests and the fault run keep the usual options, so ZGC and the optimising compiler are still tested, though no longer under backups and changes of members |
+| The longest classes start first | By the alphabet, the longest started nearly last. A class that seconds.txt doesn't list starts before all others, so a new one can't become the tail |
+| The API's tests are a step of their own | Each process that met one of them started the shared cluster, and kept it to the end |
+| The lint runs in a copy, beside the tests | The tests wait only for a plain compile |
+| Steps take the next free lane, and a new module gets a step by itself | In two fixed chains, the engine, the client and the web page alone took 13 minutes |
+| Each step has a session of its own | Linux shares the cores among sessions, and each node has one |
+
+The changes were not timed one by one, and the runs behind "a third" were not kept.
+
+With `junit.platform.execution.dryRun.enabled = true` among Surefire's parameters, the steps name each class that they would run. All 264 were named, and none twice.
+
+Fresh seeds follow from a digest of the sources, not from the clock. With the clock, running CI again would make a real failure go away.

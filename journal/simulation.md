@@ -11,7 +11,7 @@ Seven real engines run on fakes of their ports (`engine/src/test/java/almanac/en
 threads that pass one baton, on a simulated clock. `Weather` draws the small faults and `Nemesis` the large ones.
 `Model` and `Meeting` are the documented rules on plain maps. `Aftermath` checks that all comes to rest.
 
-    mvn -B -pl engine -am test -Dtest=SimulationTest -Dsimulation.seeds=100-199 [-Dsimulation.verbose=true]
+    mvn -B -pl engine -am test -Dtest=SimulationTest -Dseeds=100-199 [-Dsimulation.verbose=true]
 
 ## Choices
 

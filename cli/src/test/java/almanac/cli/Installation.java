@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record Installation(Path home) {
     private static final long PATIENCE_MINUTES = 5;
 
-    record Result(int exit, String out, String err) {
+    public record Result(int exit, String out, String err) {
         Result expect(Exit expected) {
             assertThat(exit).as("exit code after%n%s%s", out, err).isEqualTo(expected.code());
             return this;
@@ -45,7 +45,7 @@ public record Installation(Path home) {
         }
     }
 
-    static Installation in(Path home) throws IOException {
+    public static Installation in(Path home) throws IOException {
         for (String folder : List.of("bin", "lib", "tmp")) {
             Files.createDirectories(home.resolve(folder));
         }
@@ -68,6 +68,10 @@ public record Installation(Path home) {
     /** Runs a command that must succeed. */
     Result ok(String arguments) throws IOException, InterruptedException {
         return run(arguments).expect(Exit.OK);
+    }
+
+    public Result ok(Map<String, String> variables, String arguments) throws IOException, InterruptedException {
+        return start(variables, arguments).finish().expect(Exit.OK);
     }
 
     Result run(String arguments) throws IOException, InterruptedException {
@@ -101,10 +105,12 @@ public record Installation(Path home) {
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile());
         Map<String, String> environment = builder.environment();
-        environment.keySet().removeIf(name -> name.matches("ALMANAC_.*|LANG|LC_.*"));
+        // Nodes get the same options, whether a command starts them or the test itself.
+        environment.keySet().removeIf(name -> name.matches("ALMANAC_(?!JAVA_OPTIONS).*|LANG|LC_.*"));
         environment.put("JAVA_HOME", System.getProperty("java.home"));
         environment.put("XDG_STATE_HOME", home.resolve("state").toString());
-        environment.put("ALMANAC_CLI_JAVA_OPTIONS", "-Djava.io.tmpdir=" + home.resolve("tmp"));
+        // These files are too small to repay the optimising compiler.
+        environment.put("ALMANAC_CLI_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + home.resolve("tmp"));
         environment.putAll(variables);
         return new Running(builder.start(), out, err);
     }
